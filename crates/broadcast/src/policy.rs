@@ -94,6 +94,13 @@ pub(crate) const LAST_RESORT_AFTER: Duration = ms(400);
 /// Derived: a shred that leaves later than this after the first wave may arrive too late.
 pub const WAVES_END_AFTER: Duration = ms(850);
 
+/// Tuned (`overstated-links`): the waves are harmed if the sets that are due lack this share of their shreds. Partners
+/// make up for the promised loss before then.
+pub(crate) const HARMFUL_SHORTFALL: f64 = 0.02;
+/// Derived: they are also harmed if the echo shows a set short for this long after it was due, which is
+/// what a receiver allows for jitter.
+pub(crate) const HARMFUL_LATENESS: Duration = UNKNOWN_ROUND_TRIP;
+
 // After a slot.
 
 /// Bound: a leader may go on sending its first wave for this long after its slot.

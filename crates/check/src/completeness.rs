@@ -74,10 +74,10 @@ fn deaths(script: &Script, host: usize) -> Vec<Span> {
         .collect()
 }
 
-/// Checks that every fault was applied. One that was not would excuse its nodes without having
-/// tested them.
+/// Checks that every fault was applied. Otherwise the run would pass a test that it never took.
 fn check_faults(run: &Run, findings: &mut Findings) {
     let script = run.script;
+    script.idle_faults().iter().for_each(|why| findings.add(Concern::Run, None, None, why));
     let injected = script.faults.iter().enumerate().filter(|(_, f)| f.external_margin.is_none());
     for (index, fault) in injected.filter(|(_, fault)| fault.span.from < script.earliest_end()) {
         for &node in &fault.nodes {

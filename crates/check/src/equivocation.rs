@@ -37,10 +37,11 @@ pub(crate) fn check(run: &Run, findings: &mut Findings) -> Equivocations {
         let leader = &run.nodes[slot.leader];
         let start = run.script.span_of(slot.slot).from;
         let Some(sent) = leader.in_slot(slot.slot).cheated else { continue };
-        // If a fault hid the leader itself, its versions may have reached nobody, or reached them late.
-        let is_seen = !leader.touched_by(Span::new(start, sent + ON_TIME), may_hide);
-        counts.slots += usize::from(is_seen);
         let waiting = Span::new(start, sent + ANSWER_TIME);
+        // If a fault hid the leader itself, its versions may have reached nobody, or reached them late.
+        let is_seen = !leader.touched_by(Span::new(start, sent + ON_TIME), may_hide)
+            && !run.script.cuts_everyone_off(waiting);
+        counts.slots += usize::from(is_seen);
         counts.unreported_pairs += unreported(run, slot, waiting, is_seen, &proved, findings);
     }
     counts
@@ -79,10 +80,7 @@ fn accuses_usurper(run: &Run, slot: Slot, digest: Digest) -> bool {
 
 /// Whether a fault of this kind can keep a leader's versions from meeting.
 fn may_hide(kind: FaultKind) -> bool {
-    !matches!(
-        kind,
-        FaultKind::DiskFull {} | FaultKind::Slow { link_mbit: 0, loss: 0.0, cpu_share: None, .. }
-    )
+    !matches!(kind, FaultKind::DiskFull {}) && !kind.only_delays()
 }
 
 /// Whether some honest node that is up at the end has, or should have, a proof to pass on to
@@ -91,7 +89,8 @@ fn may_hide(kind: FaultKind) -> bool {
 /// The nodes' own reports cannot settle this, because then all nodes could escape by keeping quiet.
 /// So if no fault could have kept the versions from meeting, every honest node counts as a witness.
 fn has_witness(run: &Run, slot: &ScriptedSlot, waiting: Span, proved: &Proved) -> bool {
-    let in_plain_view = run.nodes.iter().all(|history| !history.touched_by(waiting, may_hide));
+    let in_plain_view = run.nodes.iter().all(|history| !history.touched_by(waiting, may_hide))
+        && !run.script.cuts_everyone_off(waiting);
     run.histories().filter(|&(node, _)| run.script.must_catch_up(node)).any(|(node, history)| {
         let knew =
             proved.get(&(slot.slot, node)).copied().or(in_plain_view.then_some(waiting.from));

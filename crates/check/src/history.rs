@@ -5,8 +5,11 @@ use std::collections::BTreeMap;
 use kestrel_scenario::record::{Counters, Record, RecordEvent};
 use kestrel_scenario::scenario::FaultKind;
 use kestrel_scenario::script::{RESTART_TIME, Script, ScriptedFault, ScriptedSlot};
-use kestrel_scenario::time::{Micros, NEVER, Span};
+use kestrel_scenario::time::{MILLI, Micros, NEVER, Span};
 use kestrel_shred::{BlockRef, PublicKey, Slot};
+
+/// The one-way time up to which a path that a fault has made longer is still covered by the promises.
+const LONGEST_HEALTHY_PATH: Micros = 200 * MILLI;
 
 /// A record that has been indexed by node and by slot.
 pub(crate) struct Run<'a> {
@@ -34,6 +37,8 @@ pub(crate) struct Touch {
     pub span: Span,
     /// For a crash, when the next process was started, if one was.
     pub restarted: Option<Micros>,
+    /// Whether it only makes the node's paths longer, and no longer than healthy ones may be. That excuses nothing.
+    is_change_of_route: bool,
 }
 
 /// When a node first reported each kind of event for one slot.
@@ -178,7 +183,9 @@ impl History<'_> {
             }
         });
         let span = Span::new(reach.from, over.unwrap_or(NEVER).min(latest));
-        Touch { kind, span, restarted: lifted.filter(|_| is_crash) }
+        let is_change_of_route =
+            kind.only_delays() && script.longest_path(node, reach) <= LONGEST_HEALTHY_PATH;
+        Touch { kind, span, restarted: lifted.filter(|_| is_crash), is_change_of_route }
     }
 
     /// The entries at or after `from`.
@@ -244,7 +251,8 @@ impl History<'_> {
         self.touched_by(Span::new(at, at + 1), FaultKind::steps_clock)
     }
 
+    /// Whether no fault excuses the node during `span`.
     pub fn untouched(&self, span: Span) -> bool {
-        !self.touched_by(span, |_| true)
+        self.touches.iter().all(|touch| touch.is_change_of_route || !touch.span.overlaps(span))
     }
 }

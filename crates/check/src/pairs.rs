@@ -108,9 +108,22 @@ fn measure_block<'a>(run: &Run, slot: &'a ScriptedSlot) -> Option<Measured<'a>> 
             }
         })
         .partition(|pair| script.world.is_follower(pair.node));
-    let within_bounds = is_within_bounds(run, until(ON_TIME))
-        && were_relays_open(run, slot, until(LATEST_OPENING).until);
+    let within_bounds =
+        is_within_bounds(run, until(ON_TIME), |history, now| !history.untouched(now))
+            && were_relays_open(run, slot, until(LATEST_OPENING).until);
     (!pairs.is_empty()).then_some(Measured { slot, last_shred, within_bounds, pairs, followers })
+}
+
+/// Whether the leader of `slot` had to take its block. Long paths may make a block late, but they carry as much as
+/// short ones, so they are no reason to refuse it.
+pub(crate) fn had_to_be_taken(run: &Run, slot: &ScriptedSlot) -> bool {
+    let is_faulty = |history: &History, span| history.touched_by(span, |kind| !kind.only_delays());
+    let (leader, span) = (&run.nodes[slot.leader], run.script.span_of(slot.slot));
+    let span = Span::new(span.from, span.until + ON_TIME);
+    slot.cheat.is_none()
+        && !is_faulty(leader, span)
+        && is_caught_up(run, leader, slot)
+        && is_within_bounds(run, span, is_faulty)
 }
 
 /// Whether a node that completed a block is right, by `at`, to say that it lacks it: it has lost its
@@ -179,13 +192,13 @@ fn were_relays_open(run: &Run, slot: &ScriptedSlot, deadline: Micros) -> bool {
 }
 
 /// Whether, at every instant of `span`, loss and faults were no worse than the promise allows.
-fn is_within_bounds(run: &Run, span: Span) -> bool {
+fn is_within_bounds(run: &Run, span: Span, is_faulty: fn(&History, Span) -> bool) -> bool {
     let faulty_share = |at: Micros| {
         let (now, epoch) = (Span::new(at, at + 1), run.script.epoch_at(at));
         let total_stake = epoch.stakes.iter().sum::<u64>() as f64;
         let members = epoch.members().map(|node| (node, &run.nodes[node]));
         let (mut others, mut attackers, mut their_stake) = (0.0, 0.0, 0.0);
-        for (node, history) in members.filter(|(_, history)| !history.untouched(now)) {
+        for (node, history) in members.filter(|(_, history)| is_faulty(history, now)) {
             if history.touched_by(now, FaultKind::counts_by_stake) {
                 attackers += 1.0;
                 their_stake += epoch.stakes[node] as f64;

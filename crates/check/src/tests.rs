@@ -1,6 +1,7 @@
 //! Each test damages an ideal record in one way, and expects exactly the right promises to break.
 
 mod lanes;
+mod network;
 
 use kestrel_scenario::digest::Digest;
 use kestrel_scenario::record::{Entry, Mode, ReadReason, RecordEvent, Recorder};
@@ -935,7 +936,7 @@ mod candour {
 
     #[test]
     fn the_summary_says_how_few_blocks_timeliness_held_for() {
-        let record = with_fault("{ kind = 'slow', delay_ms = 1, count = 10, from_slot = 5 }");
+        let record = with_fault("{ kind = 'slow', loss = 0.01, count = 10, from_slot = 5 }");
         let report = expect(&record, &[]);
         assert_eq!(report.judged_blocks, 2);
         assert!(report.to_string().contains("timeliness    held (only 2 of"), "{report}");

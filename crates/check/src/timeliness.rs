@@ -8,7 +8,7 @@ use kestrel_shred::{Lane, Slot};
 
 use crate::findings::Findings;
 use crate::history::Run;
-use crate::pairs::{Measured, Pair};
+use crate::pairs::{Measured, Pair, had_to_be_taken};
 use crate::report::Concern::Timeliness;
 
 /// A node adopts a smaller step of its clock at once, and skips no slot (T1).
@@ -29,8 +29,26 @@ pub(crate) fn check(run: &Run, blocks: &[Measured], findings: &mut Findings) -> 
             findings.add(Timeliness, pair.node, block.slot.slot, why);
         }
     }
+    check_refusals(run, blocks, findings);
     run.script.lanes().iter().for_each(|lane| check_premature_reports(run, lane, findings));
     run.script.slots.iter().map(|slot| silent_nodes(run, slot, findings)).sum()
+}
+
+/// Finds the needless refusals among the blocks that have not been judged as late already.
+fn check_refusals(run: &Run, blocks: &[Measured], findings: &mut Findings) {
+    let is_judged = |slot| blocks.iter().any(|it| it.slot.slot == slot && it.within_bounds);
+    for (node, history) in run.histories() {
+        for (_, event) in &history.entries {
+            if let RecordEvent::PublishFailed { slot, error } = event
+                && let Some(block) = run.script.slot(*slot).filter(|it| it.leader == node)
+                && !run.was_sent(block)
+                && !is_judged(*slot)
+                && had_to_be_taken(run, block)
+            {
+                findings.add(Timeliness, node, *slot, format!("refused its block: {error}"));
+            }
+        }
+    }
 }
 
 /// A node whose clock is ahead may call a lane's slots missing before they begin, but only as fast as

@@ -4,8 +4,12 @@
 //! least delay of a *lap* around the panel is its own, and one prompt answer rules a queue out. While a queue
 //! stands the node is *full*, and the rate at which traffic passes is all that it carries.
 //!
+//! A longer route, jitter and a stall delay every answer too, and sending less relieves none of them. So a delay is
+//! taken for a queue only at about a rate that has lately done *harm*: sets fell short, a buffer overflowed, or the
+//! delay went on growing.
+//!
 //! ```text
-//!               two laps with a queue              3 s without one
+//!            two delayed laps, and harm          3 s without a queue
 //! unmeasured ──────────────────────────► full ─────────────────────► rising
 //!      ▲                                   ▲─────── a queue again ─────┤
 //!      └──────────────── the figure has grown to the declared link ────┘
@@ -18,6 +22,7 @@ use std::time::Duration;
 
 use arrayvec::ArrayVec;
 
+use crate::cluster::epoch::ValidatorIndex;
 use crate::policy::{
     CALM_DOUBLING_TIME, DOUBLING_TIME, FULL_FOR, LEAST_SHARE_OF_DECLARED, STANDING_QUEUE,
     UNKNOWN_ROUND_TRIP, USABLE_SHARE,
@@ -37,6 +42,11 @@ const LAP: Duration = PROBE_SPACING.saturating_mul(PANEL as u32);
 const DRAIN_TIME: Duration = LAP.saturating_mul(4);
 /// Once a measurement is old, the node is taken to carry this many times what it has carried without a queue.
 const HEADROOM: f64 = 1.25;
+/// A delay that stays when traffic has fallen to this share of a rate that did harm is not caused by traffic.
+const RELIEF: f64 = 0.75;
+/// A deep buffer drops nothing, and shows itself by a delay that grows by this much. Jitter does not move the least
+/// delay of a lap so far.
+const HARMFUL_GROWTH: Duration = STANDING_QUEUE.saturating_mul(4);
 
 /// An overflow is reported for this long. No slowed leader tries a faster pace meanwhile, and that takes another second.
 const OVERFLOW_LIFETIME: Duration = ms(1000);
@@ -60,6 +70,7 @@ struct Mark {
     traffic: Traffic,
     /// How much longer the answer took than that peer's fastest.
     queueing: Option<Duration>,
+    peer: Option<ValidatorIndex>,
     /// That peer's limit, if it was asked and has one.
     peers_limit: Option<Rate>,
 }
@@ -83,11 +94,20 @@ pub(crate) enum Overflow {
 
 impl Lap {
     /// The limit that half of the panel keeps within. A new process begins with it, or it would have to spoil a block to find its own.
+    ///
+    /// One member may hold most seats, and must not decide this. So half of the panel's members have to agree too, and
+    /// at least two.
     fn usual_limit(&self) -> Option<Rate> {
-        let mut limits =
-            ArrayVec::<_, PANEL>::from_iter(self.marks.iter().filter_map(|it| it.peers_limit));
-        limits.sort_unstable();
-        limits.get(PANEL / 2 - 1).copied()
+        let members = |marks: &[Mark]| {
+            let is_first = |&nth: &usize| marks[..nth].iter().all(|it| it.peer != marks[nth].peer);
+            (0..marks.len()).filter(is_first).count()
+        };
+        let limited = self.marks.iter().copied().filter(|it| it.peers_limit.is_some());
+        let mut limited = ArrayVec::<_, PANEL>::from_iter(limited);
+        limited.sort_unstable_by_key(|it| it.peers_limit);
+        let are_enough =
+            |&seats: &usize| members(&limited[..seats]) >= members(&self.marks).div_ceil(2).max(2);
+        limited[(PANEL / 2..=limited.len()).find(are_enough)? - 1].peers_limit
     }
 }
 
@@ -104,8 +124,14 @@ pub struct Gauge {
     latest: Mark,
     /// The laps that await answers, the oldest first. Each is judged within half a second of its end.
     laps: VecDeque<Lap>,
-    /// The mark from which the next rate is measured, and whether its lap had a queue.
+    /// The mark from which the next rate is measured, and whether its lap was delayed.
     anchor: Option<(Mark, bool)>,
+    /// The delay with which the present run of delayed laps began.
+    first_delay: Duration,
+    /// Until when the latest sets that fell short count as harm.
+    short_until: Time,
+    /// The latest rate that met both delay and harm.
+    harmful: Option<Seen>,
     seen: Option<Seen>,
     full_until: Time,
     overflowing_until: Time,
@@ -203,9 +229,9 @@ impl Gauge {
     }
 
     /// Notes the probe for which [`Self::next_seat`] has asked.
-    pub fn note_probe(&mut self, nonce: Nonce) {
+    pub fn note_probe(&mut self, peer: ValidatorIndex, nonce: Nonce) {
         let lap = self.laps.back_mut().expect("a seat was given out");
-        lap.marks.push(Mark { at: nonce.time(), ..self.latest });
+        lap.marks.push(Mark { at: nonce.time(), peer: Some(peer), ..self.latest });
     }
 
     pub fn note_answer(
@@ -229,6 +255,11 @@ impl Gauge {
         }
     }
 
+    /// Notes that sets which this node receives or leads have not arrived in their time.
+    pub fn note_shortfall(&mut self, now: Time) {
+        self.short_until = now + 2 * LAP;
+    }
+
     /// Judges the laps of which most answers have come, or no more will. A node that carries less than
     /// `least` is held up by something other than traffic, such as a stall of its machine.
     pub fn judge(&mut self, now: Time, least: Rate) {
@@ -239,7 +270,11 @@ impl Gauge {
         };
         while let Some(lap) = self.laps.pop_front_if(is_over) {
             self.anchor.take_if(|_| lap.follows_pause);
-            self.seen = self.seen.or_else(|| Some(Seen { rate: lap.usual_limit()?, at: now }));
+            if let Some(rate) = lap.usual_limit().filter(|_| self.seen.is_none()) {
+                // The peers have seen the harm for this process.
+                self.seen = Some(Seen { rate, at: now });
+                self.harmful = Some(Seen { rate: rate.times(RELIEF), at: now });
+            }
             let answered = lap.marks.iter().filter(|it| it.queueing.is_some());
             match answered.min_by_key(|it| it.queueing).filter(|_| answers(&lap) > 1) {
                 Some(&mark) => self.measure(now, mark, lap.overflow, least),
@@ -253,9 +288,11 @@ impl Gauge {
 
     /// Measures the traffic up to `mark`, from an earlier one in the same state.
     fn measure(&mut self, now: Time, mark: Mark, overflow: Option<Overflow>, least: Rate) {
-        let has_queue = overflow.is_some() || mark.queueing > Some(STANDING_QUEUE);
-        let Some((from, _)) = self.anchor.filter(|&(_, had_queue)| had_queue == has_queue) else {
-            self.anchor = Some((mark, has_queue));
+        let is_delayed = overflow.is_some() || mark.queueing > Some(STANDING_QUEUE);
+        let Some((from, _)) = self.anchor.filter(|&(_, was_delayed)| was_delayed == is_delayed)
+        else {
+            self.anchor = Some((mark, is_delayed));
+            self.first_delay = mark.queueing.unwrap_or_default();
             return;
         };
         // What was sent before a probe has passed the queue when the probe has.
@@ -263,8 +300,8 @@ impl Gauge {
         let (took, took_to_pass) = (mark.at - from.at, passed_at(mark) - passed_at(from));
         if took.min(took_to_pass) < LAP / 2 {
             return;
-        } else if took > DRAIN_TIME || !has_queue {
-            self.anchor = Some((mark, has_queue));
+        } else if took > DRAIN_TIME || !is_delayed {
+            self.anchor = Some((mark, is_delayed));
         }
         let (before, after) = (from.traffic, mark.traffic);
         let sent = Rate::of(after.sent - before.sent, took_to_pass);
@@ -275,7 +312,12 @@ impl Gauge {
         // What a node sends says nothing of how much it can read.
         let sent = if overflow == Some(Overflow::Receiving) { Rate(0) } else { sent };
         let rate = sent.max(Rate::of(received, took));
-        if has_queue && rate >= least {
+        let has_grown = mark.queueing > Some(self.first_delay + HARMFUL_GROWTH);
+        if is_delayed && (overflow.is_some() || now < self.short_until || has_grown) {
+            self.harmful = Some(Seen { rate, at: now });
+        }
+        let may_harm = |it: Seen| now <= it.at + DOUBLING_TIME && rate >= it.rate.times(RELIEF);
+        if is_delayed && self.harmful.is_some_and(may_harm) && rate >= least {
             // The queue drains only at a lower rate. A full one has also dropped some of what counted as sent.
             let queued = mark.queueing.unwrap_or(STANDING_QUEUE).div_duration_f64(DRAIN_TIME);
             let rate = rate.times(1.0 / (1.0 + queued.min(1.0)));
@@ -317,6 +359,25 @@ mod tests {
             gauge.note_backlog(began + ms(at), ms(if at % 400 < behind { at % 400 } else { 0 }));
         }
         gauge.slow_start(began + ms(total))
+    }
+
+    /// What a new process adopts from a panel with these seats, if the members below `limited` name a limit.
+    fn adopted(seats: [u32; PANEL], limited: u32) -> Option<Rate> {
+        let mark = |peer| Mark {
+            peer: Some(ValidatorIndex(peer)),
+            peers_limit: (peer < limited).then(|| Rate::mbit(10)),
+            ..Mark::default()
+        };
+        Lap { marks: seats.map(mark).into(), ..Lap::default() }.usual_limit()
+    }
+
+    #[test]
+    fn a_new_process_adopts_no_limit_from_a_few_members_with_many_seats() {
+        assert_eq!(adopted([0, 1, 0, 2, 0, 1, 0, 0], 1), None);
+        assert_eq!(adopted([0, 1, 0, 1, 0, 1, 0, 0], 1), None);
+        assert_eq!(adopted([0, 1, 0, 1, 2, 3, 4, 5], 2), None);
+        assert_eq!(adopted([0, 1, 0, 2, 2, 1, 2, 2], 2), Some(Rate::mbit(10)));
+        assert_eq!(adopted([0, 1, 2, 3, 4, 5, 6, 7], 4), Some(Rate::mbit(10)));
     }
 
     #[test]

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use kestrel_link::gauge::PANEL;
 use kestrel_link::policy::LEAST_SHARE_OF_DECLARED;
 use kestrel_link::time::{Time, ms};
 use kestrel_link::wire::message::{Message, Probe};
@@ -12,6 +13,7 @@ use strum::VariantArray;
 
 use crate::broadcast::Broadcast;
 use crate::evidence::is_recent;
+use crate::feedback::harm;
 use crate::output::Output;
 use crate::partners::Partners;
 use crate::tree::pace;
@@ -189,7 +191,13 @@ impl Broadcast {
                 report_for: env.is_new().then_some(env.lanes().slot_of(slot)),
             };
             out.send_message(env, peer, &Message::Probe(nonce, probe));
-            out.gauge.note_probe(nonce);
+            out.gauge.note_probe(peer, nonce);
+        }
+        if seat.is_some_and(|it| it.is_multiple_of(PANEL / 2))
+            && (harm::sets_fall_short(env, out, &self.ingest.assembly)
+                || self.leader.sets_fall_short())
+        {
+            out.gauge.note_shortfall(env.now);
         }
         let declared = pace::common_link(&env.cluster, slot).min(env.link_rate);
         out.gauge

@@ -3,10 +3,12 @@
 //! | module | what it works out | who is told |
 //! | --- | --- | --- |
 //! | [`probing`] | whom to probe and when, and where this node is | the table of peers |
+//! | [`harm`] | whether sets fall short | the gauge |
 //! | [`outcome`] | the one verdict on each slot's first wave | the two modules below |
 //! | [`service`] | how well the waves have lately served this node | each coming leader, and the client |
 //! | [`suspects`] | which relays fail to deliver | each coming leader |
 
+pub(crate) mod harm;
 pub(crate) mod outcome;
 mod probing;
 mod service;

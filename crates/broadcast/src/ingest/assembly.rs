@@ -69,6 +69,8 @@ pub struct SetState {
     pub witness: VerifiedShred,
     /// The indices that have come in the first wave, whether or not the set had a use for them.
     pub arrived: ShredBitmap,
+    /// When a wave first brought a shred of it; [`Time::NEVER`] if none has.
+    pub(crate) begun: Time,
     /// Whether its leader has sent it here directly. There may then be no relayed wave of it at all.
     pub(crate) is_direct: bool,
     /// Whether it has used a shred of a later wave, and of an answer to a request.
@@ -262,6 +264,7 @@ impl SlotState {
                 stage: Stage::empty(),
                 witness: shred.clone(),
                 arrived: ShredBitmap::default(),
+                begun: Time::NEVER,
                 is_direct: false,
                 later_wave: false,
                 repaired: false,
@@ -475,6 +478,9 @@ impl Assembly {
             state.last_set_seen.get_or_insert(env.now);
         }
         let (set, index) = (state.entry(&shred), shred.index());
+        if !route.is_repair() {
+            set.begun = set.begun.min(env.now);
+        }
         let Header { slot, number, .. } = **set.header;
         let place = Place { slot, number, set: set.header.id(), index };
         let outcome = set.insert(route, index, |partial, header| {

@@ -29,6 +29,8 @@ use super::turns::Turns;
 use crate::ingest::assembly::Assembly;
 use crate::leader::notice::Notice;
 use crate::partners::echo::Echo;
+use crate::partners::echo::Way;
+use crate::policy::HARMFUL_LATENESS;
 use crate::relay::maps::RelayMaps;
 use crate::tree::pace::largest_batch;
 
@@ -147,6 +149,17 @@ impl Broadcast {
     /// Whether its laps should go before the leader's next first wave.
     pub(super) fn is_urgent(&self) -> bool {
         self.stage == Stage::Laps && self.laps.is_urgent()
+    }
+
+    /// Whether the echo shows that most members still lack a set, well after it was due.
+    pub(super) fn falls_short(&self) -> bool {
+        self.first_wave.sets.iter().any(|set| {
+            self.laps.echo.shortfall(
+                set.coded.header(),
+                Way::FirstWave,
+                set.sent_at + HARMFUL_LATENESS,
+            ) > 0
+        })
     }
 
     /// Whether signed sets are still leaving in the first wave.

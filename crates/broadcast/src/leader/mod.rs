@@ -129,6 +129,11 @@ impl Leader {
         self.broadcasts.iter().filter(|(_, it)| it.is_sending()).map(|(&slot, _)| slot)
     }
 
+    /// Whether the echo shows that most members have long lacked a set of this node's.
+    pub(crate) fn sets_fall_short(&self) -> bool {
+        self.broadcasts.values().any(|it| it.falls_short())
+    }
+
     /// Whether a block waits for the capacity to rise.
     pub(crate) fn awaits_capacity(&self) -> bool {
         self.publications.iter().any(|(slot, publication)| {

@@ -176,7 +176,7 @@ fn peers_that_hold_their_answers_back_cannot_make_a_node_think_that_it_is_full()
         capacity(&mut net, 0).1
     };
     assert!(!is_full(|from, _| if from >= 14 { 100 } else { 20 }));
-    assert!(is_full(|from, _| if from >= 1 { 100 } else { 20 }), "all of them together can");
+    assert!(!is_full(|from, _| if from >= 1 { 100 } else { 20 }), "nor can all of them together");
 }
 
 #[test]

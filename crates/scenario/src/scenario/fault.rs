@@ -282,6 +282,9 @@ pub enum Finalize {
 }
 
 impl FaultKind {
+    /// A link with this loss counts as cut, since at most one request in a hundred is answered.
+    pub(crate) const LOSS_THAT_CUTS_OFF: f64 = 0.9;
+
     /// The kind as a scenario writes it.
     pub fn name(self) -> &'static str {
         match self {
@@ -393,7 +396,13 @@ impl FaultKind {
         self.stops_node()
             || matches!(self, Self::Cut {} | Self::Partition { .. } | Self::DiskFull {})
             || matches!(self, Self::LateEpoch {} | Self::Absent {})
+            || matches!(self, Self::Slow { loss, .. } if loss >= Self::LOSS_THAT_CUTS_OFF)
             || self.steps_clock()
+    }
+
+    /// Whether the picked nodes' paths grow longer, and they lose no more and carry no less.
+    pub fn only_delays(self) -> bool {
+        matches!(self, Self::Slow { link_mbit: 0, loss: 0.0, cpu_share: None, .. })
     }
 
     /// Whether the picked nodes are wrong about which slot is running.

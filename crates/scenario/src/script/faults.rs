@@ -80,6 +80,41 @@ impl Script {
         });
         shares.fold(1.0, f64::min)
     }
+
+    /// The longest that a packet may take to or from `node` during `span`, before jitter and queues.
+    pub fn longest_path(&self, node: usize, span: Span) -> Micros {
+        let added = |node: usize| {
+            let delays = self.faults_of(node).map(|(_, fault)| match fault.kind {
+                FaultKind::Slow { delay_ms, .. } if fault.reach().overlaps(span) => delay_ms,
+                _ => 0.0,
+            });
+            time::from_ms(delays.sum())
+        };
+        let others = (0..self.world.validators()).filter(|&other| other != node);
+        let longest = others.map(|other| self.world.one_way(node, other) + added(other)).max();
+        added(node) + longest.unwrap_or(0)
+    }
+
+    /// For each of the scenario's faults that this script does not act out, a sentence that says why.
+    pub fn idle_faults(&self) -> Vec<String> {
+        let slots = self.scenario.slots;
+        let too_late = |kind: FaultKind| {
+            format!("a `{}` fault begins too late for a run of {slots} slots", kind.name())
+        };
+        let of_leaders = (self.scenario.faults.iter())
+            .filter(|fault| fault.kind.acts_on_leaders() && fault.from_slot >= slots as f64)
+            .map(|fault| too_late(fault.kind));
+        let end = self.earliest_end();
+        let others = self.faults.iter().filter_map(|fault| {
+            if fault.span.from >= end {
+                Some(too_late(fault.kind))
+            } else {
+                (fault.kind.picks_nodes() && fault.nodes.is_empty())
+                    .then(|| format!("a `{}` fault picks no node", fault.kind.name()))
+            }
+        });
+        of_leaders.chain(others).collect()
+    }
 }
 
 /// Works out the times and the nodes of every fault that does not act on leaders, earliest first.

@@ -248,6 +248,7 @@ impl Script {
             fault.kind.is_dishonest() || (fault.kind.disables_node() && self.outlasts_run(fault))
         };
         !self.faults_of(node).any(|(_, fault)| excuses(fault))
+            && !self.cuts_everyone_off(Span::new(self.deadline() - 1, self.deadline()))
             && !self.slots.iter().any(|slot| slot.leader == node && slot.cheat.is_some())
     }
 

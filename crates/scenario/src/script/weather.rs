@@ -30,7 +30,7 @@ impl Script {
         })
     }
 
-    /// The highest loss that the links may have at any instant of `span`. Dead pairs count as loss.
+    /// The highest loss that the links may have at any instant of `span`. Dead pairs and damaged packets count as loss.
     pub fn worst_loss(&self, span: Span) -> f64 {
         let brought = self.weather_faults().filter(|(fault, _)| fault.reach().overlaps(span));
         // The usual weather can return only when a fault ends.
@@ -39,7 +39,13 @@ impl Script {
         let usual =
             instants.any(|at| self.may_have_usual_weather(at)).then(|| self.usual_weather());
         let losses = brought.map(|(_, weather)| weather).chain(usual).map(|it| it.loss);
-        (losses.fold(0.0, f64::max) + self.scenario.network.dead_pairs).min(1.0)
+        let (loss, network) = (losses.fold(0.0, f64::max), &self.scenario.network);
+        (loss + (1.0 - loss) * network.corrupt + network.dead_pairs).min(1.0)
+    }
+
+    /// Whether the links may lose so much at some instant of `span` that every node is cut off.
+    pub fn cuts_everyone_off(&self, span: Span) -> bool {
+        self.worst_loss(span) >= FaultKind::LOSS_THAT_CUTS_OFF
     }
 
     fn may_have_usual_weather(&self, at: Micros) -> bool {

@@ -58,7 +58,9 @@ fn failure(scenario: Scenario) -> Option<Failure> {
     let options = Options { threads: Some(NonZeroUsize::MIN), events: None };
     let run = crate::run(scenario.clone(), &options, |_, _| {}).expect("drawn scenarios are valid");
     let mut findings = check(&run.record).findings;
-    findings.retain(|finding| finding.concern != Concern::Note);
+    // A fault that is drawn at random may find no node to pick, which says nothing against the nodes.
+    let idle = run.record.script.idle_faults();
+    findings.retain(|finding| finding.concern != Concern::Note && !idle.contains(&finding.why));
     (!findings.is_empty()).then_some(Failure { scenario, findings })
 }
 

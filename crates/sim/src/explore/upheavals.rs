@@ -173,7 +173,7 @@ fn add_long_jam(rng: &mut Rng, scenario: &mut Scenario) {
 
 /// One pair in fifty has no path. With fewer than eight nodes, that rounds to none.
 fn add_broken_paths(_: &mut Rng, scenario: &mut Scenario) {
-    // Damaged packets are lost too, but the checker counts only the loss and the dead pairs.
+    // With more damage the loss would be beyond the promise, and no block would be judged.
     if scenario.network.corrupt < 0.05 {
         scenario.network.dead_pairs = 0.02;
     }

@@ -32,7 +32,7 @@ fn slow_relays_with_much_stake_make_no_block_late() {
         network = { latency = '1ms', loss = 0.1, duplicate = 0.02, corrupt = 0.05, clock_skew_ms = 20 }
         protocol = { coding = '32:96', fanout = 6, sets_per_tree = 4 }
         fault = [
-            { kind = 'cut', from_slot = 3.25, pick = 'leader' },
+            { kind = 'weather', loss = 0.1 },
             { kind = 'slow', delay_ms = 100, link_mbit = 100, from_slot = 1.875, until_slot = 7.875, stake = 0.3 },
         ]",
     ));

@@ -2,6 +2,7 @@
 
 mod attackers;
 mod congestion;
+mod delays;
 mod fast_paths;
 mod followers;
 mod lanes;

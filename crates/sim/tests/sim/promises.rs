@@ -200,9 +200,7 @@ fn the_promises_hold_in_three_hundred_random_scenarios() {
     assert_eq!(Vec::from_iter(first_findings), []);
 }
 
-// Bug 583.
 #[test]
-#[should_panic(expected = "reported the slot missing")]
 fn no_block_is_held_back_on_a_network_that_can_carry_it() {
     let failures = explore(8150370..8150371, NonZeroUsize::MIN, |_| {});
     assert_eq!(failures.first().map(|it| it.findings[0].to_string()), None);

@@ -1,0 +1,23 @@
+# A longer route was taken for a limit
+
+An independent test of networks found this. Paths grew by 20 ms, and leaders refused 29 of 50 blocks.
+
+**Cause.** The gauge took any lasting delay for a queue, and the offered load for the limit.
+
+**Fix.** A delay counts only near a rate that has lately done harm: sets fell short, a buffer overflowed, or the delay kept growing.
+Sets are timed from their own first shred, since a slowed block would count as harm if timed from its slot.
+
+**Tests.** `delays::longer_routes_*`. `peers_that_hold_their_answers_back…` asserted the bug for a whole panel, and now asserts the opposite.
+
+**Cost.** Simulated on two seeds, with the rule off and on in one early build. Overloads are cut down to 30 nodes. Full sizes were not run.
+
+| scenario | before | after |
+| --- | --- | --- |
+| paths 40 ms longer, refused of 50 | 28, 25 | 0, 0 |
+| jitter of 80 ms and 15% loss, refused of 50 | 34, 28 | 0, 0 |
+| `overstated-links`, p99 in ms; wire | 585, 607; 1.54, 1.51 | 606, 533; 1.54, 1.54 |
+| `packet-limit` | 718, 833; 1.53, 1.55 | 731, 754; 1.55, 1.60 |
+| `restart-at-the-limit` | 706, 696; 1.24, 1.14 | 891, 1,780; 1.29, 1.16 |
+
+**Also tried,** on five seeds of `restart-at-the-limit`, which had 11 late blocks before and 10 after: harm that counts for 100 s had 7, but would keep a false limit as long.
+Counting any short set had 12. A new process at first adopted a limit without its harm, and the test of restarts held on only 5 of 10 seeds.
