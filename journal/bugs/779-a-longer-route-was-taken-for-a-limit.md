@@ -21,3 +21,4 @@ Sets are timed from their own first shred, since a slowed block would count as h
 
 **Also tried,** on five seeds of `restart-at-the-limit`, which had 11 late blocks before and 10 after: harm that counts for 100 s had 7, but would keep a false limit as long.
 Counting any short set had 12. A new process at first adopted a limit without its harm, and the test of restarts held on only 5 of 10 seeds.
+Adopting the harm too, as the code now does, made that 2 of 10. The test wants 7, so this fix is not finished.
