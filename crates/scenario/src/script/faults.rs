@@ -97,23 +97,22 @@ impl Script {
 
     /// For each of the scenario's faults that this script does not act out, a sentence that says why.
     pub fn idle_faults(&self) -> Vec<String> {
-        let slots = self.scenario.slots;
-        let too_late = |kind: FaultKind| {
-            format!("a `{}` fault begins too late for a run of {slots} slots", kind.name())
-        };
-        let of_leaders = (self.scenario.faults.iter())
-            .filter(|fault| fault.kind.acts_on_leaders() && fault.from_slot >= slots as f64)
-            .map(|fault| too_late(fault.kind));
-        let end = self.earliest_end();
-        let others = self.faults.iter().filter_map(|fault| {
-            if fault.span.from >= end {
-                Some(too_late(fault.kind))
-            } else {
-                (fault.kind.picks_nodes() && fault.nodes.is_empty())
-                    .then(|| format!("a `{}` fault picks no node", fault.kind.name()))
+        let (slots, end) = (self.scenario.slots, self.earliest_end());
+        // The script has dropped some of the faults that begin late, so the scenario is asked.
+        let begins = |fault: &Fault| {
+            let from = self.time_of(fault.from_slot);
+            let is_it = |it: &ScriptedFault| (it.kind, it.span.from) == (fault.kind, from);
+            match fault.kind.acts_on_leaders() {
+                true => fault.from_slot < slots as f64,
+                false => from < end && self.faults.iter().any(is_it),
             }
+        };
+        let too_late = self.scenario.faults.iter().filter(|it| !begins(it)).map(|it| {
+            format!("a `{}` fault begins too late for a run of {slots} slots", it.kind.name())
         });
-        of_leaders.chain(others).collect()
+        let empty = self.faults.iter().filter(|it| it.kind.picks_nodes() && it.nodes.is_empty());
+        let empty = empty.map(|it| format!("a `{}` fault picks no node", it.kind.name()));
+        too_late.chain(empty).collect()
     }
 }
 
