@@ -97,8 +97,9 @@ pub const WAVES_END_AFTER: Duration = ms(850);
 /// Tuned (`overstated-links`): the waves are harmed if the sets that are due lack this share of their shreds. Partners
 /// make up for the promised loss before then.
 pub(crate) const HARMFUL_SHORTFALL: f64 = 0.02;
-/// Derived: they are also harmed if the echo shows a set short for this long after it was due, which is
-/// what a receiver allows for jitter.
+/// Tuned (`restart-at-the-limit`): a set is due no sooner than this after its first shred. That covers 80 ms of jitter.
+pub(crate) const LEAST_TIME_TO_ARRIVE: Duration = ms(180);
+/// Bound: the waves are also harmed if the echo shows a set short for this long after it was due, which no jitter explains.
 pub(crate) const HARMFUL_LATENESS: Duration = UNKNOWN_ROUND_TRIP;
 
 // After a slot.

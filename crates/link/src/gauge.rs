@@ -5,8 +5,8 @@
 //! stands the node is *full*, and the rate at which traffic passes is all that it carries.
 //!
 //! A longer route, jitter and a stall delay every answer too, and sending less relieves none of them. So a delay is
-//! taken for a queue only at about a rate that has lately done *harm*: sets fell short, a buffer overflowed, or the
-//! delay went on growing.
+//! taken for a queue only together with *harm*: sets fell short, a buffer overflowed, or the delay went on growing.
+//! Near a limit both come and go, so they need not coincide, and either may come first.
 //!
 //! ```text
 //!            two delayed laps, and harm          3 s without a queue
@@ -44,6 +44,8 @@ const DRAIN_TIME: Duration = LAP.saturating_mul(4);
 const HEADROOM: f64 = 1.25;
 /// A delay that stays when traffic has fallen to this share of a rate that did harm is not caused by traffic.
 const RELIEF: f64 = 0.75;
+/// Harm counts for this long. A node that keeps within its limit sees none, and must not need more to find it again.
+const HARM_LIFETIME: Duration = DOUBLING_TIME.saturating_mul(3);
 /// A deep buffer drops nothing, and shows itself by a delay that grows by this much. Jitter does not move the least
 /// delay of a lap so far.
 const HARMFUL_GROWTH: Duration = STANDING_QUEUE.saturating_mul(4);
@@ -128,10 +130,12 @@ pub struct Gauge {
     anchor: Option<(Mark, bool)>,
     /// The delay with which the present run of delayed laps began.
     first_delay: Duration,
-    /// Until when the latest sets that fell short count as harm.
-    short_until: Time,
-    /// The latest rate that met both delay and harm.
+    /// When sets last fell short.
+    short_at: Option<Time>,
+    /// The latest rate that met harm.
     harmful: Option<Seen>,
+    /// The limit that the latest delay showed, if no harm has confirmed it yet.
+    suspected: Option<Seen>,
     seen: Option<Seen>,
     full_until: Time,
     overflowing_until: Time,
@@ -163,10 +167,18 @@ impl Gauge {
         now < self.overflowing_until
     }
 
+    fn has_fallen_short(&self, now: Time, within: Duration) -> bool {
+        self.short_at.is_some_and(|at| now < at + within)
+    }
+
     /// The rate of repair, where the declared link would allow `most`: what the waves leave.
     pub fn for_repair(&self, now: Time, most: Rate) -> Rate {
         let live = self.live.filter(|it| now < it.at + FULL_FOR).map_or(Rate(0), |it| it.rate);
-        let left = |limit| left_beside(limit, live.times(1.0 / USABLE_SHARE));
+        // Waves that fall short need more than they are seen to take.
+        let left = |limit| match self.has_fallen_short(now, FULL_FOR) {
+            true => left_beside(limit, limit),
+            false => left_beside(limit, live.times(1.0 / USABLE_SHARE)),
+        };
         self.limit(now).map_or(most, left).min(most)
     }
 
@@ -257,7 +269,19 @@ impl Gauge {
 
     /// Notes that sets which this node receives or leads have not arrived in their time.
     pub fn note_shortfall(&mut self, now: Time) {
-        self.short_until = now + 2 * LAP;
+        self.short_at = Some(now);
+        if let Some(suspected) = self.suspected.take().filter(|it| now < it.at + DOUBLING_TIME)
+            && !self.is_full(now)
+        {
+            self.note_full(now, suspected.rate);
+        }
+    }
+
+    fn note_full(&mut self, now: Time, rate: Rate) {
+        // One lap can be far out, if the whole panel has queues too.
+        let fresh = self.limit(now).filter(|_| self.is_full(now));
+        let rate = fresh.map_or(rate, |it| Rate(it.0.midpoint(rate.0)));
+        (self.seen, self.full_until) = (Some(Seen { rate, at: now }), now + FULL_FOR);
     }
 
     /// Judges the laps of which most answers have come, or no more will. A node that carries less than
@@ -313,19 +337,20 @@ impl Gauge {
         let sent = if overflow == Some(Overflow::Receiving) { Rate(0) } else { sent };
         let rate = sent.max(Rate::of(received, took));
         let has_grown = mark.queueing > Some(self.first_delay + HARMFUL_GROWTH);
-        if is_delayed && (overflow.is_some() || now < self.short_until || has_grown) {
+        let is_short = self.has_fallen_short(now, 2 * LAP);
+        if overflow.is_some() || is_short || has_grown {
             self.harmful = Some(Seen { rate, at: now });
         }
-        let may_harm = |it: Seen| now <= it.at + DOUBLING_TIME && rate >= it.rate.times(RELIEF);
-        if is_delayed && self.harmful.is_some_and(may_harm) && rate >= least {
-            // The queue drains only at a lower rate. A full one has also dropped some of what counted as sent.
-            let queued = mark.queueing.unwrap_or(STANDING_QUEUE).div_duration_f64(DRAIN_TIME);
-            let rate = rate.times(1.0 / (1.0 + queued.min(1.0)));
-            // One lap can be far out, if the whole panel has queues too.
-            let fresh = self.limit(now).filter(|_| self.is_full(now));
-            let rate = fresh.map_or(rate, |it| Rate(it.0.midpoint(rate.0)));
-            (self.seen, self.full_until) = (Some(Seen { rate, at: now }), now + FULL_FOR);
-        } else if let Some(limit) = self.limit(now) {
+        // The queue drains only at a lower rate. A full one has also dropped some of what counted as sent.
+        let queued = mark.queueing.unwrap_or(STANDING_QUEUE).div_duration_f64(DRAIN_TIME);
+        if is_delayed && rate >= least {
+            self.suspected = Some(Seen { rate: rate.times(1.0 / (1.0 + queued.min(1.0))), at: now });
+        }
+        let may_harm = |it: Seen| now <= it.at + HARM_LIFETIME && rate >= it.rate.times(RELIEF);
+        let is_queue = is_delayed && rate >= least && self.harmful.is_some_and(may_harm);
+        if let Some(suspected) = self.suspected.take_if(|_| is_queue) {
+            self.note_full(now, suspected.rate);
+        } else if let Some(limit) = self.limit(now).filter(|_| !is_short) {
             // Leaders use under two thirds of a limit, so one that has proved too low must rise by more than that leaves free.
             let excess = rate.0 as f64 / limit.0 as f64;
             if excess > HEADROOM {

@@ -11,7 +11,7 @@ use kestrel_link::io::outputs::Outputs;
 
 use crate::ingest::assembly::Assembly;
 use crate::partners::need;
-use crate::policy::{HARMFUL_SHORTFALL, UNKNOWN_ROUND_TRIP};
+use crate::policy::{HARMFUL_SHORTFALL, LEAST_TIME_TO_ARRIVE, UNKNOWN_ROUND_TRIP};
 
 /// The sets that fell due within this time are judged together.
 const WINDOW: Duration = UNKNOWN_ROUND_TRIP.saturating_mul(2);
@@ -38,5 +38,5 @@ fn time_to_arrive(env: &Env, out: &Outputs) -> Duration {
     let mut round_trips = Vec::from_iter((0..PANEL).filter_map(of_seat));
     round_trips.sort_unstable();
     let hop = round_trips.get(round_trips.len() / 2).map_or(Duration::ZERO, |&it| it / 2);
-    (3 * hop).max(UNKNOWN_ROUND_TRIP)
+    (3 * hop).max(LEAST_TIME_TO_ARRIVE)
 }

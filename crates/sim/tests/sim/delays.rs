@@ -47,3 +47,14 @@ fn longer_routes_make_no_lane_refuse_a_block() {
 fn steady_jitter_makes_no_leader_refuse_a_block() {
     assert_no_limit("", &["network.jitter_ms=80", "validators.count=4", "slots=60"]);
 }
+
+#[test]
+fn stalls_make_no_leader_refuse_a_block() {
+    // For 3 s, each node runs for only a fifth of every 100 ms.
+    let stall = |nth: u32| {
+        let (node, from) = (nth % 4, 8.0 + f64::from(nth) / 16.0);
+        let until = from + 0.2;
+        format!("{{ kind = 'pause', pick = 'nodes:{node}', from_slot = {from}, until_slot = {until} }},")
+    };
+    assert_no_limit(&String::from_iter((0..120).map(stall)), &["validators.count=4"]);
+}
