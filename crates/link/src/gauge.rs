@@ -175,7 +175,7 @@ impl Gauge {
     pub fn for_repair(&self, now: Time, most: Rate) -> Rate {
         let live = self.live.filter(|it| now < it.at + FULL_FOR).map_or(Rate(0), |it| it.rate);
         // Waves that fall short need more than they are seen to take.
-        let left = |limit| match self.has_fallen_short(now, FULL_FOR) {
+        let left = |limit| match self.is_full(now) && self.has_fallen_short(now, FULL_FOR) {
             true => left_beside(limit, limit),
             false => left_beside(limit, live.times(1.0 / USABLE_SHARE)),
         };
@@ -337,20 +337,20 @@ impl Gauge {
         let sent = if overflow == Some(Overflow::Receiving) { Rate(0) } else { sent };
         let rate = sent.max(Rate::of(received, took));
         let has_grown = mark.queueing > Some(self.first_delay + HARMFUL_GROWTH);
-        let is_short = self.has_fallen_short(now, 2 * LAP);
-        if overflow.is_some() || is_short || has_grown {
+        if overflow.is_some() || self.has_fallen_short(now, 2 * LAP) || has_grown {
             self.harmful = Some(Seen { rate, at: now });
         }
         // The queue drains only at a lower rate. A full one has also dropped some of what counted as sent.
         let queued = mark.queueing.unwrap_or(STANDING_QUEUE).div_duration_f64(DRAIN_TIME);
         if is_delayed && rate >= least {
-            self.suspected = Some(Seen { rate: rate.times(1.0 / (1.0 + queued.min(1.0))), at: now });
+            self.suspected =
+                Some(Seen { rate: rate.times(1.0 / (1.0 + queued.min(1.0))), at: now });
         }
         let may_harm = |it: Seen| now <= it.at + HARM_LIFETIME && rate >= it.rate.times(RELIEF);
         let is_queue = is_delayed && rate >= least && self.harmful.is_some_and(may_harm);
         if let Some(suspected) = self.suspected.take_if(|_| is_queue) {
             self.note_full(now, suspected.rate);
-        } else if let Some(limit) = self.limit(now).filter(|_| !is_short) {
+        } else if let Some(limit) = self.limit(now) {
             // Leaders use under two thirds of a limit, so one that has proved too low must rise by more than that leaves free.
             let excess = rate.0 as f64 / limit.0 as f64;
             if excess > HEADROOM {
@@ -403,6 +403,41 @@ mod tests {
         assert_eq!(adopted([0, 1, 0, 1, 2, 3, 4, 5], 2), None);
         assert_eq!(adopted([0, 1, 0, 2, 2, 1, 2, 2], 2), Some(Rate::mbit(10)));
         assert_eq!(adopted([0, 1, 2, 3, 4, 5, 6, 7], 4), Some(Rate::mbit(10)));
+    }
+
+    /// Carries 100 Mbit/s for a second from `start`, while the seats below `slow_seats` answer 80 ms late.
+    fn carry(gauge: &mut Gauge, start: Time, slow_seats: usize) -> Time {
+        for now in (1..=66).map(|nth| start + PROBE_SPACING * nth) {
+            gauge.traffic.received += 187_500;
+            if let Some(seat) = gauge.next_seat(now) {
+                let queueing = Some(ms(if seat < slow_seats { 80 } else { 0 }));
+                gauge.laps.back_mut().unwrap().marks.push(Mark { queueing, ..gauge.latest });
+            }
+            gauge.judge(now, Rate(0));
+        }
+        start + PROBE_SPACING * 66
+    }
+
+    #[test]
+    fn after_harm_only_a_delay_of_the_whole_panel_is_a_queue() {
+        for slow_seats in [PANEL - 1, PANEL] {
+            let mut gauge = Gauge::new(Time(0));
+            let now = carry(&mut gauge, Time(0), 0);
+            gauge.note_shortfall(now);
+            let now = carry(&mut gauge, now, 0);
+            let now = carry(&mut gauge, now, slow_seats);
+            assert_eq!(gauge.is_full(now), slow_seats == PANEL);
+        }
+    }
+
+    #[test]
+    fn a_delay_becomes_a_limit_once_harm_follows() {
+        let mut gauge = Gauge::new(Time(0));
+        let now = carry(&mut gauge, Time(0), PANEL);
+        let now = carry(&mut gauge, now, 0);
+        assert_eq!(gauge.limit(now), None);
+        gauge.note_shortfall(now);
+        assert!(gauge.is_full(now) && gauge.limit(now) < Some(Rate::mbit(100)));
     }
 
     #[test]

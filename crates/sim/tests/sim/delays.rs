@@ -50,11 +50,11 @@ fn steady_jitter_makes_no_leader_refuse_a_block() {
 
 #[test]
 fn stalls_make_no_leader_refuse_a_block() {
-    // For 3 s, each node runs for only a fifth of every 100 ms.
-    let stall = |nth: u32| {
-        let (node, from) = (nth % 4, 8.0 + f64::from(nth) / 16.0);
-        let until = from + 0.2;
-        format!("{{ kind = 'pause', pick = 'nodes:{node}', from_slot = {from}, until_slot = {until} }},")
+    // In every third slot, every path holds its packets for 80 ms.
+    let stall = |slot: u32| {
+        let span = format!("from_slot = {slot}, until_slot = {}", slot + 1);
+        format!("{{ kind = 'slow', share = 1.0, delay_ms = 40, {span} }},")
     };
-    assert_no_limit(&String::from_iter((0..120).map(stall)), &["validators.count=4"]);
+    let stalls = String::from_iter((8..24).step_by(3).map(stall));
+    (1..=3).for_each(|seed| assert_no_limit(&stalls, &[&format!("seed={seed}")]));
 }
