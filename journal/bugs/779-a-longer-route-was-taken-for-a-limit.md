@@ -21,4 +21,21 @@ Sets are timed from their own first shred, since a slowed block would count as h
 
 **Also tried,** on five seeds of `restart-at-the-limit`, which had 11 late blocks before and 10 after: harm that counts for 100 s had 7, but would keep a false limit as long.
 Counting any short set had 12. A new process at first adopted a limit without its harm, and the test of restarts held on only 5 of 10 seeds.
-Adopting the harm too, as the code now does, made that 2 of 10. The test wants 7, so this fix is not finished.
+Adopting the harm too, as the code now does, made that 2 of 10. The test wants 7.
+
+**Why that test failed.** At nine tenths of a link, delay and harm each come and go, and seldom in the same lap. So nodes had no limit when one crashed, and the
+restarted node's repair crowded out its live blocks. Now harm counts for 27 s, with or without a delay, and confirms a delay of the last 9 s. Repair keeps to a tenth
+of the limit while sets fall short. The table above is from before these changes.
+
+| rule | seeds of 20 that hold |
+| --- | --- |
+| delay alone, and repair yields | 16 |
+| harm without a delay counts, and repair yields | 10 |
+| that, for 27 s, with sets due after 187 ms, and a growth of 60 ms is harm | 15, but jitter is taken for a limit in 3 runs of 8 |
+| the same without the growth, and harm confirms an earlier delay (chosen) | 14 |
+| that, and one delayed lap is enough | 17, but one stall would then do |
+
+The released rule held on 13. Most of these differences are within chance, and the final code holds on 8 of the test's 10 seeds.
+Having repair yield to a harmless delay gave 3 of 10. Keeping a limit from rising while sets fall short made a mended node catch up too slowly.
+
+**What is left.** If sets fall short for another reason at about the time of a delay, the two are still taken for a limit.
