@@ -94,7 +94,7 @@ impl SimDisk {
             let mut blocks = entries.iter().filter_map(Dropped::block);
             assert_eq!(blocks.find(|&it| self.store.is_rooted(it)), None, "dropped a rooted block");
         }
-        if self.full > 0 { Err(WriteFailed) } else { self.store.apply(write.clone()) }
+        if self.full > 0 { Err(WriteFailed::Full) } else { self.store.apply(write.clone()) }
     }
 }
 

@@ -131,7 +131,8 @@ pub enum Error {
 }
 
 impl Error {
-    pub(crate) fn is_full_disk(&self) -> bool {
+    /// Whether the disk, or the quota, has no room left.
+    pub fn is_full_disk(&self) -> bool {
         use io::ErrorKind::{QuotaExceeded, StorageFull};
         matches!(self, Self::Io { cause, .. } if matches!(cause.kind(), StorageFull | QuotaExceeded))
     }

@@ -82,13 +82,13 @@ impl ModelStore {
                 self.notes.append(&mut self.unsaved_notes);
             }
 
-            _ if self.full => return Err(WriteFailed),
+            _ if self.full => return Err(WriteFailed::Full),
             Write::Set(set) | Write::BulkSet(set) | Write::FinalSet(set)
                 if self.saves_only_state && self.buffers_sets =>
             {
                 self.put(set)
             }
-            _ if self.saves_only_state && !is_state => return Err(WriteFailed),
+            _ if self.saves_only_state && !is_state => return Err(WriteFailed::Full),
             Write::Trial(_) => {}
             Write::Set(set) | Write::BulkSet(set) | Write::FinalSet(set) => self.put(set),
             Write::Block(info, sets) => self.claim(info, sets)?,
@@ -404,5 +404,5 @@ impl StoreReader for ModelStore {
 }
 
 fn require(condition: bool) -> Result<(), WriteFailed> {
-    condition.then_some(()).ok_or(WriteFailed)
+    condition.then_some(()).ok_or(WriteFailed::Other)
 }

@@ -37,6 +37,8 @@ pub(super) struct Pace {
     /// The half of the steady pace that is kept for live blocks.
     live: RateLimiter,
     fast: RateLimiter,
+    /// The half of the steady pace with which doubtful blocks may go ahead of others.
+    doubtful: RateLimiter,
     /// The packets that have been earned since the last round.
     earned: usize,
 }
@@ -78,6 +80,20 @@ impl Pace {
     /// Charges the further copies of a request that has been admitted.
     pub(super) fn charge(&mut self, env: &Env, gauge: &Gauge, packets: usize) {
         self.steady.charge(env.now, steady_cost(env, gauge, packets));
+    }
+
+    /// How much of the steady pace has been spent ahead.
+    pub(super) fn backlog(&self, now: Time) -> Duration {
+        self.steady.backlog(now)
+    }
+
+    pub(super) fn has_room_for_doubtful(&self, now: Time) -> bool {
+        self.doubtful.backlog(now) < BURST
+    }
+
+    /// Notes that so much of the steady pace went to a doubtful block, ahead of others.
+    pub(super) fn charge_doubtful(&mut self, now: Time, cost: Duration) {
+        self.doubtful.charge(now, 2 * cost);
     }
 
     /// Notes that an answer of so many `packets` has made its set whole, `queueing` later than its peer's fastest

@@ -234,6 +234,11 @@ impl Requests {
         self.attempts.get(&key).is_some_and(|attempt| attempt.awaited == attempt.asked)
     }
 
+    /// When the request was last sent.
+    pub(super) fn sent_at(&self, key: RequestKey) -> Option<Time> {
+        self.attempts.get(&key).map(|attempt| attempt.nonce.time())
+    }
+
     pub(super) fn refusals(&self, key: RequestKey) -> u32 {
         self.attempts.get(&key).map_or(0, |attempt| attempt.refusals)
     }
@@ -267,6 +272,8 @@ impl Requests {
             if env.now < attempt.retry_at {
                 return attempt.retry_at;
             }
+            // A request that waits for the pace keeps its record, and so its place in line.
+            attempt.retry_at = env.now;
         }
         if let Request::Shreds { count, held, .. } = &mut request
             && held.count() == 0

@@ -6,7 +6,11 @@
 //!
 //! A leader can begin a block and never finish it. So the sets behind a *hopeless* set, one that no peer seems to
 //! have, get only the capacity that other walks leave over.
+//!
+//! A client can ask for any number of blocks that nobody has. A block that it has asked for is *doubtful* while its
+//! last set is unknown or hopeless. Those take turns, with half of the pace and whatever is left over.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -41,7 +45,7 @@ enum Pass {
     Live,
     /// All blocks, at the common pace. A walk that the client has not asked for stops at its first hopeless set.
     Common,
-    /// The walks that have stopped, and the blocks that are last in line.
+    /// The doubtful blocks, the walks that have stopped, and the blocks that are last in line.
     Leftover,
 }
 
@@ -85,6 +89,8 @@ pub(super) struct Round<'a> {
     /// The wanted blocks, and the places and sets that all passes have visited.
     visited: usize,
     pass: Pass,
+    /// The doubtful blocks. The one that has waited longest since its request is first, or else the newest.
+    doubtful: Vec<&'a Want>,
     /// The overdue places of which no shred has come, as far as this pass has got.
     unseen: Vec<Slot>,
     /// Whether a walk has stopped at a hopeless set.
@@ -113,6 +119,7 @@ impl<'a> Round<'a> {
             steps: steps_per_round(timing.env),
             visited: plan.wants.len(),
             pass: Pass::Live,
+            doubtful: Vec::new(),
             unseen: Vec::new(),
             held_back: false,
             wake_at: Time::NEVER,
@@ -122,14 +129,18 @@ impl<'a> Round<'a> {
     /// Sends the requests that are due.
     pub(super) fn run(mut self) -> Summary {
         let wants = self.plan.wants.iter();
+        let mut doubtful = Vec::from_iter(wants.clone().filter(|want| self.is_doubtful(want)));
+        doubtful.sort_by_cached_key(|want| (self.sent_at(want), Reverse(want.named_at)));
+        self.doubtful = doubtful;
         if wants.clone().any(|want| want.class == Class::Bulk) {
-            self.blocks(Trust::is_named);
+            self.named();
             self.unnamed();
         }
         (self.pass, self.window, self.steps) = (Pass::Common, WINDOW, steps_per_round(self.env));
-        self.blocks(Trust::is_named);
+        self.named();
         self.unnamed();
         self.pass = Pass::Leftover;
+        std::mem::take(&mut self.doubtful).into_iter().for_each(|want| self.block(want));
         let last_in_line = wants.filter(|want| want.is_last_in_line);
         if self.held_back || last_in_line.clone().any(|want| !want.trust.is_named()) {
             self.window = self.window.min(WINDOW / 3);
@@ -149,11 +160,44 @@ impl<'a> Round<'a> {
         for want in &self.plan.wants {
             if picks(want.trust)
                 && !want.is_last_in_line
+                && !self.is_doubtful(want)
                 && self.takes(want.class, want.trust >= Trust::Backed)
             {
                 self.block(want);
             }
         }
+    }
+
+    fn is_doubtful(&self, want: &Want) -> bool {
+        let last = Step::last_set_of(want.block);
+        want.trust == Trust::Asked
+            && (self.catalogue.find(self.assembly, last).is_none()
+                || self.requests.is_hopeless(RequestKey::Shreds(last.slot, last.set)))
+    }
+
+    /// When the last set of a block, or its header, was last asked for.
+    fn sent_at(&self, want: &Want) -> Option<Time> {
+        let Step { slot, set, .. } = Step::last_set_of(want.block);
+        let sent_at = |key| self.requests.sent_at(key);
+        sent_at(RequestKey::Headers(slot, set)).max(sent_at(RequestKey::Shreds(slot, set)))
+    }
+
+    /// Fetches the blocks that the client has named: the doubtful ones last, and only within their share.
+    fn named(&mut self) {
+        self.blocks(Trust::is_named);
+        let (now, mut doubtful) = (self.env.now, std::mem::take(&mut self.doubtful));
+        doubtful.retain(|want| {
+            let goes =
+                self.requests.pace.has_room_for_doubtful(now) && self.takes(want.class, true);
+            if goes {
+                let before = self.requests.pace.backlog(now);
+                self.block(want);
+                let pace = &mut self.requests.pace;
+                pace.charge_doubtful(now, pace.backlog(now) - before);
+            }
+            !goes || self.pass == Pass::Live
+        });
+        self.doubtful = doubtful;
     }
 
     /// Repairs the live places, and then the blocks that only a peer or a held block has named.

@@ -132,6 +132,11 @@ impl Search {
         }
     }
 
+    /// The slot whose stall is being timed. The search goes no further unless requests for it go on.
+    pub fn watched(&self, now: Time) -> Option<Slot> {
+        self.stall(now).map(|stall| stall.slot)
+    }
+
     /// The slot of a named block that nobody has sent for a long time.
     pub fn unserved(&self, now: Time) -> Option<Slot> {
         self.stall_longer_than(now, TELL_AFTER).map(|stall| stall.slot)

@@ -198,7 +198,11 @@ impl Server {
                 if let Some(own) = assembly.verified_shreds(slot, set) {
                     let lacking = own.iter().filter(|shred| !held.contains(shred.index()));
                     let lacking = lacking.take(count.into()).map(|shred| shred.clone().into());
-                    return self.share(env, out, peer, nonce, lacking.collect()).map(|()| None);
+                    let lacking = Vec::from_iter(lacking);
+                    // A set that this node is fetching again may be whole in its client's store.
+                    if !lacking.is_empty() || !blocks.may_have(slot) {
+                        return self.share(env, out, peer, nonce, lacking).map(|()| None);
+                    }
                 }
                 let bytes = usize::from(count) * MAX_DATAGRAM_BYTES;
                 (slot, Wanted::Shreds { set, held, count }, bytes, 0)

@@ -87,6 +87,19 @@ fn a_block_that_has_left_every_memory_is_fetched_from_a_clients_store() {
 }
 
 #[test]
+fn a_node_serves_a_block_from_its_clients_store_after_it_has_fetched_that_block_in_vain() {
+    let (mut net, data) = (started(4, 0), bytes(300_000, 1));
+    let block = net.publish(0, 1, &data);
+    net.run(500);
+    net.nodes[2].store.0 = net.nodes[2].deliveries(block)[0].0.to_vec();
+    net.nodes[2].core.fetch(net.now, block).unwrap();
+    net.nodes[2].core.cancel(block);
+    net.nodes[1].core.fetch(net.now, block).unwrap();
+    net.run(2000);
+    assert!(net.nodes[1].has_delivered(block, &data, 2));
+}
+
+#[test]
 fn a_node_that_was_cut_off_repairs_a_live_slot_unasked_and_an_old_one_by_its_id() {
     let (mut net, data) = (started(5, AMPLE), bytes(300_000, 1));
     (2..5).for_each(|node| net.nodes[node].linked = false);

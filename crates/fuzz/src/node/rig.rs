@@ -143,7 +143,7 @@ impl Rig {
         let results = self.store.apply(&writes);
         for (write, result) in writes.into_iter().zip(results) {
             self.judge.written(&write, result.is_ok());
-            self.node.handle_write_result(self.now, write, result.or(Err(WriteFailed)));
+            self.node.handle_write_result(self.now, write, result.or(Err(WriteFailed::Full)));
         }
     }
 

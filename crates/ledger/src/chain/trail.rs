@@ -6,8 +6,8 @@
 //!
 //! The trail holds one chain, and the client's latest call decides which: that root is the *target*. A target
 //! that is not on the trail is traced apart from it, as the *candidate*, until it meets the trail or a connected
-//! block. It then takes the place of whatever it has passed by. So other named roots cost no requests, and
-//! wrong ones cannot hold up a right one that is named after them.
+//! block. It then takes the place of whatever it has passed by. So wrong roots
+//! cannot hold up a right one that is named after them.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -76,9 +76,22 @@ impl Trail {
         self.start.take_if(|start| start.block == block);
     }
 
+    /// Whether nothing is known of `root`, although there has been time to ask.
+    pub fn is_unheard_of(&self, now: Time, forks: &LaneForks, root: NamedRoot) -> bool {
+        let entry = self.chain.0.get(&root.block).or(self.candidate.0.get(&root.block));
+        now >= root.at + CANDIDATE_PATIENCE
+            && entry.is_none_or(|it| it.traced.is_none())
+            && !forks.holds(root.block)
+    }
+
+    /// Follows `target`. While it is unheard of, it keeps no other root off the trail.
+    pub fn aim_at(&mut self, now: Time, forks: &LaneForks, target: Option<NamedRoot>) {
+        self.target = target.filter(|&it| !self.is_unheard_of(now, forks, it)).map(|it| it.block);
+        self.propose(now, target);
+    }
+
     /// Makes `target` the candidate, unless it is on the trail or an earlier candidate is making progress.
-    pub fn aim_at(&mut self, now: Time, target: Option<NamedRoot>) {
-        self.target = target.map(|it| it.block);
+    pub fn propose(&mut self, now: Time, target: Option<NamedRoot>) {
         let oldest = self.candidate.blocks().next();
         self.reached = self.reached.filter(|it| Some(it.0) == oldest).or(oldest.zip(Some(now)));
         let stands_still = self.reached.is_none_or(|(_, since)| now >= since + CANDIDATE_PATIENCE);

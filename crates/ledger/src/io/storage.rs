@@ -138,7 +138,11 @@ impl Write {
 
 /// A write did not take effect. The driver logs why.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct WriteFailed;
+pub enum WriteFailed {
+    /// The disk has no room for it. A smaller write may succeed.
+    Full,
+    Other,
+}
 
 /// What a store holds when it is opened. The default is an empty disk.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

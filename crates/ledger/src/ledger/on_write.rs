@@ -142,7 +142,7 @@ impl Ledger {
             }
             (Write::Root(path), Ok(())) => self.rooted(link, broadcast, &path),
             (Write::Start(start), Ok(())) => self.started(link, broadcast, &start),
-            (Write::Root(_) | Write::Start(_), Err(_)) => self.finality.root_failed(),
+            (Write::Root(_) | Write::Start(_), Err(why)) => self.finality.root_failed(why),
             (Write::Drop(dropped), _) if matches!(dropped[..], [Dropped::Pruned(_), ..]) => {
                 let losers = Vec::from_iter(dropped.iter().filter_map(Dropped::block));
                 self.finality.handle_prune_result(env, out, &losers, result);

@@ -2,6 +2,7 @@
 
 pub mod mending;
 pub mod plan;
+mod rota;
 pub mod status;
 pub mod wants;
 pub mod window;

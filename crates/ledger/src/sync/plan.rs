@@ -64,7 +64,8 @@ impl Planner<'_> {
         rng: &mut fastrand::Rng,
     ) -> Plan {
         let (mut wants, mut steps) = (Vec::new(), steps_per_round(self.env));
-        let to_root = self.ways_to_root(finality, &mut steps);
+        let mut to_root = self.ways_to_root(finality, &mut steps);
+        to_root.extend(self.probes(finality, &mut steps));
         let blocking = Vec::from_iter(
             finality.values().filter_map(|lane| Some(lane.trail.next_block()?.slot)),
         );
@@ -84,7 +85,10 @@ impl Planner<'_> {
             self.add_chain(&mut wants, &mut steps, block, trust, reason);
         }
         if bulk[Age::History as usize] {
-            let chosen = mending.choose(self.env.now, old, |block| self.progress(block));
+            let watched = self.fetcher.search().watched(self.env.now);
+            let watched = old.iter().copied().find(|it| Some(it.slot) == watched);
+            let mut chosen = mending.choose(self.env.now, old, |block| self.progress(block));
+            chosen.extend(watched.filter(|it| !chosen.contains(it)));
             let last = |block| Want { is_last_in_line: true, ..self.refetch(block) };
             wants.extend(chosen.into_iter().map(last));
             let to_fill = self.wants.iter().filter(|it| it.1 == Reason::Fill);
@@ -187,6 +191,24 @@ impl Planner<'_> {
         let mut wants = Vec::from_iter(ways.flat_map(|way| way.into_iter().enumerate()));
         wants.sort_by_key(|(turn, want)| (*turn, want.block));
         wants.into_iter().map(|(_, want)| want).collect()
+    }
+
+    /// Wants the headers of the roots that are being probed, and puts on the trail a root whose headers have come.
+    fn probes(&self, finality: &mut Finality, steps: &mut usize) -> Vec<Want> {
+        let mut wants = Vec::new();
+        for (lane, forks) in finality.values_mut().zip(self.forks.values()) {
+            for root in lane.to_probe(self.env.now, forks) {
+                if forks.holds(root.block)
+                    || self.outline(steps, root.block, Trust::Final).is_some()
+                {
+                    lane.trail.propose(self.env.now, Some(root));
+                } else if !self.fetcher.is_refused(root.block) {
+                    let want = self.want(root.block, Trust::Final, root.at);
+                    wants.push(Want { with_shreds: false, is_last_in_line: true, ..want });
+                }
+            }
+        }
+        wants
     }
 
     /// Wants the headers that tracing needs next, and the oldest blocks of the trail. Only the `next` block

@@ -13,11 +13,14 @@ use kestrel_link::time::{Time, ms};
 use kestrel_shred::{BlockRef, Slot};
 
 use crate::chain::forks::{Forks, Trace, first_of};
+use crate::sync::rota::Rota;
 
 /// The most blocks that are wanted as hints, and for each other reason that nothing else bounds.
 /// Beyond these limits one is dropped: see [`Wants::least_urgent`].
 const MAX_HINTS: usize = 8;
 const MAX_ALIKE: usize = 1024;
+/// So many parents of held blocks are asked for at a time. A leader can name any number that do not exist.
+const ANCESTORS_AT_ONCE: usize = 64;
 /// A wait for a block ends unless it is repeated within this time.
 const WAIT_LIFETIME: Duration = ms(5000);
 /// How many of the blocks that the client has awaited are remembered until they connect.
@@ -41,9 +44,11 @@ pub enum Reason {
 
 #[derive(Default)]
 pub struct Wants {
+    /// The strongest reason for each block, apart from [`Reason::Ancestor`].
     reasons: BTreeMap<BlockRef, Reason>,
+    ancestors: Rota<(), ANCESTORS_AT_ONCE>,
     /// The blocks that the client is waiting for, without their ancestors, and when it last said so.
-    awaited: BTreeMap<BlockRef, Time>,
+    awaited: Rota<Time, MAX_ALIKE>,
     /// The latest blocks that the client has awaited and that are not connected, even if they are held.
     proposals: VecDeque<BlockRef>,
     /// For each block that the client has asked for or awaits, the time of the first round since.
@@ -58,6 +63,9 @@ impl Wants {
         let trace = forks.trace(block);
         if let Trace::Lacks(lacking) = trace {
             self.add(lacking, reason);
+            if reason == Reason::Ancestor {
+                self.ancestors.wake(lacking);
+            }
         }
         trace
     }
@@ -70,8 +78,11 @@ impl Wants {
             Reason::Damaged => (|reason| *reason == Reason::Damaged, MAX_ALIKE),
             Reason::Ancestor | Reason::Fill => (|_| false, usize::MAX),
         };
-        if self.reasons.get(&block).is_some_and(|known| *known >= reason) {
+        if self.reason(block) >= Some(reason) {
             return false;
+        } else if reason == Reason::Ancestor {
+            self.reasons.remove(&block);
+            return self.ancestors.insert(block, ());
         }
         self.reasons.insert(block, reason);
         let rivals = || self.iter().filter(|(rival, reason)| alike(reason) && *rival != block);
@@ -102,13 +113,7 @@ impl Wants {
 
     /// Notes that the client is still waiting for `block`. Returns whether the wait is new.
     pub fn wait_for(&mut self, now: Time, block: BlockRef) -> bool {
-        let is_new = self.awaited.insert(block, now).is_none();
-        if self.awaited.len() > MAX_ALIKE
-            && let Some((&stalest, _)) = self.awaited.iter().min_by_key(|(_, at)| **at)
-        {
-            self.awaited.remove(&stalest);
-        }
-        is_new
+        self.awaited.insert(block, now)
     }
 
     /// Notes that the client has awaited `block`, and so may need it connected before it votes.
@@ -123,17 +128,18 @@ impl Wants {
         self.proposals.iter().filter_map(|&block| forks.first_lacking(block))
     }
 
-    /// The blocks that the client is waiting for, latest first.
+    /// The blocks that the client is waiting for and whose turn it is, latest first.
     pub fn awaited(&self) -> impl Iterator<Item = BlockRef> {
-        self.awaited.keys().rev().copied()
+        self.awaited.active().into_iter().rev()
     }
 
     pub fn is_awaited(&self, slot: Slot) -> bool {
-        self.awaited.range(first_of(slot)..).next().is_some_and(|(block, _)| block.slot == slot)
+        self.awaited.all().range(first_of(slot)..).next().is_some_and(|it| it.0.slot == slot)
     }
 
     pub fn reason(&self, block: BlockRef) -> Option<Reason> {
-        self.reasons.get(&block).copied()
+        let ancestor = self.ancestors.all().get(&block).map(|()| Reason::Ancestor);
+        self.reasons.get(&block).copied().max(ancestor)
     }
 
     /// The held blocks that are being fetched again.
@@ -147,7 +153,9 @@ impl Wants {
         of_slot.any(|(_, reason)| *reason >= Reason::Fill)
     }
 
+    /// Stops wanting `block`, and returns why it was wanted, other than as an ancestor.
     pub fn remove(&mut self, block: BlockRef) -> Option<Reason> {
+        self.ancestors.remove(block);
         self.reasons.remove(&block)
     }
 
@@ -155,8 +163,12 @@ impl Wants {
     /// be rooted.
     pub fn sweep(&mut self, env: &Env, forks: &Forks) {
         let now = env.now;
-        self.awaited.retain(|&block, at| now < *at + WAIT_LIFETIME && forks.lacks(block));
+        self.awaited.sweep(now, |block, at| now < *at + WAIT_LIFETIME && forks.lacks(block));
         self.proposals.retain(|&block| forks.first_lacking(block).is_some());
+        self.ancestors.sweep(now, |block, ()| forks.lacks(block));
+        for lacking in Vec::from_iter(self.lacking_of_proposals(forks)) {
+            self.ancestors.wake(lacking);
+        }
         self.reasons.retain(|&block, reason| match *reason {
             Reason::Hint(until) if now >= until => false,
             Reason::Fill => forks[block.slot].parent_of_start() >= Some(block),
@@ -169,8 +181,12 @@ impl Wants {
         self.running = env.schedule().running(now);
     }
 
-    /// The wants, latest first.
+    /// The wants whose turn it is, latest first.
     pub fn iter(&self) -> impl Iterator<Item = (BlockRef, Reason)> {
-        self.reasons.iter().rev().map(|(&block, &reason)| (block, reason))
+        let ancestors = self.ancestors.active().into_iter().map(|it| (it, Reason::Ancestor));
+        let mut wants = Vec::from_iter(ancestors.filter(|it| !self.reasons.contains_key(&it.0)));
+        wants.extend(self.reasons.iter().map(|(&block, &reason)| (block, reason)));
+        wants.sort();
+        wants.into_iter().rev()
     }
 }

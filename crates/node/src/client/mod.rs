@@ -11,6 +11,7 @@ pub(crate) mod command;
 pub(crate) mod deliveries;
 pub(crate) mod mailbox;
 pub(crate) mod numbering;
+mod open_calls;
 pub(crate) mod publisher;
 pub(crate) mod replay;
 pub(crate) mod rooted_chain;

@@ -1,18 +1,19 @@
 //! The calls that are waiting for an event, and how each is answered.
 //!
 //! There is one entry for each call in progress. Entries whose callers have stopped waiting are
-//! removed in the next turn.
+//! removed within a second.
 
 use std::collections::BTreeMap;
 
 use kestrel_protocol::{Event, Protocol, PublishError, Time};
 use kestrel_shred::{BlockRef, Lanes, Slot};
 
+use crate::client::open_calls::OpenCalls;
 use crate::error::Error;
 use crate::reply::Replier;
 
 /// What a call waits for.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Awaited {
     Ready,
     Current,
@@ -51,19 +52,21 @@ struct Publishing {
 
 #[derive(Default)]
 pub(crate) struct Waiters {
-    calls: Vec<(Awaited, Replier<()>)>,
+    calls: OpenCalls<Awaited, ()>,
     /// These wait like [`Awaited::Block`], but are answered `false` if the block is outside the rule.
-    proposals: Vec<(BlockRef, Replier<bool>)>,
+    proposals: OpenCalls<BlockRef, bool>,
+    /// The awaited blocks that have been completed in this turn.
+    completed: Vec<BlockRef>,
     blocks: BTreeMap<Slot, Publishing>,
 }
 
 impl Waiters {
     pub(crate) fn add(&mut self, awaited: Awaited, replier: Replier<()>) {
-        self.calls.push((awaited, replier));
+        self.calls.add(awaited, replier);
     }
 
     pub(crate) fn add_proposal(&mut self, block: BlockRef, replier: Replier<bool>) {
-        self.proposals.push((block, replier));
+        self.proposals.add(block, replier);
     }
 
     pub(crate) fn begin_block(&mut self, attempt: Attempt, replier: Replier<BlockRef>) {
@@ -111,10 +114,10 @@ impl Waiters {
     /// Answers the calls that were waiting for `event`.
     pub(crate) fn observe(&mut self, lanes: Lanes, event: &Event) {
         match *event {
-            Event::Ready => self.answer(|call| call == Awaited::Ready, Ok(())),
-            Event::Current => self.answer(|call| call == Awaited::Current, Ok(())),
+            Event::Ready => self.calls.answer(Awaited::Ready, Ok(())),
+            Event::Current => self.calls.answer(Awaited::Current, Ok(())),
             Event::Rooted(block) => {
-                self.answer(|call| call == Awaited::Rooted(block), Ok(()));
+                self.calls.answer(Awaited::Rooted(block), Ok(()));
                 let reached = self.blocks.range(..=block.slot).map(|(&slot, _)| slot);
                 let lane = lanes.lane_of(block.slot);
                 for slot in Vec::from_iter(reached.filter(|&it| lanes.lane_of(it) == lane)) {
@@ -122,10 +125,13 @@ impl Waiters {
                 }
             }
             Event::RootRefused(block) => {
-                self.answer(|call| call == Awaited::Rooted(block), Err(Error::RootRefused(block)));
+                self.calls.answer(Awaited::Rooted(block), Err(Error::RootRefused(block)));
             }
             Event::Sent(block) => self.advance(block.slot, |own| own.sent = Some(block)),
             Event::Complete { info, .. } => {
+                if self.calls.has(Awaited::Block(info.block)) || self.proposals.has(info.block) {
+                    self.completed.push(info.block);
+                }
                 self.advance(info.block.slot, |own| own.stored.push(info.block));
             }
             Event::PublishFailed(slot, ref why) => self.end_block(slot, Err(why.clone().into())),
@@ -136,44 +142,34 @@ impl Waiters {
     /// Answers the calls that wait for a state of the protocol rather than for an event. The protocol
     /// fetches an awaited block for as long as this goes on asking about it.
     pub(crate) fn poll(&mut self, protocol: &mut Protocol, now: Time) {
-        self.calls.retain(|(_, replier)| !replier.is_closed());
-        let is_over = |call| match call {
-            // A lapse that ends within one turn causes no event.
-            Awaited::Ready => protocol.readiness(now).is_ok(),
-            Awaited::Current => protocol.currency(now).is_ok(),
-            Awaited::InstructionsSaved => protocol.has_saved_instructions(),
-            Awaited::EpochSaved(first, last) => !protocol.is_saving_epoch(first..=last),
-            Awaited::Block(block) => protocol.await_block(now, block),
-            _ => false,
-        };
-        self.answer(is_over, Ok(()));
-        for (block, replier) in std::mem::take(&mut self.proposals) {
-            let may_count = !protocol.is_outside_rule(block);
-            if !may_count || replier.is_closed() || protocol.await_block(now, block) {
-                let _ = replier.send(Ok(may_count));
-            } else {
-                self.proposals.push((block, replier));
+        for block in self.completed.drain(..) {
+            if protocol.await_block(now, block) {
+                self.calls.answer(Awaited::Block(block), Ok(()));
+                self.proposals.answer(block, Ok(!protocol.is_outside_rule(block)));
             }
         }
-        if protocol.has_disk_fault() {
-            self.fail_for_disk();
-        }
-    }
-
-    /// Fails the calls that are waiting only for a write, because the disk is failing.
-    fn fail_for_disk(&mut self) {
-        self.answer(
-            |call| !matches!(call, Awaited::Ready | Awaited::Current | Awaited::Block(_)),
-            Err(Error::DiskFault),
-        );
-        for (slot, block) in self.blocks.extract_if(.., |_, block| block.sent.is_some()) {
-            let _ = block.replier.send(Err(PublishError::NotStored(slot).into()));
-        }
-    }
-
-    fn answer(&mut self, mut which: impl FnMut(Awaited) -> bool, result: Result<(), Error>) {
-        for (_, replier) in self.calls.extract_if(.., |&mut (call, _)| which(call)) {
-            let _ = replier.send(result.clone());
+        let has_disk_fault = protocol.has_disk_fault();
+        self.calls.poll(now, |call| {
+            let (is_over, awaits_write) = match call {
+                // A lapse that ends within one turn causes no event.
+                Awaited::Ready => (protocol.readiness(now).is_ok(), false),
+                Awaited::Current => (protocol.currency(now).is_ok(), false),
+                Awaited::Block(block) => (protocol.await_block(now, block), false),
+                Awaited::InstructionsSaved => (protocol.has_saved_instructions(), true),
+                Awaited::EpochSaved(first, last) => (!protocol.is_saving_epoch(first..=last), true),
+                Awaited::Rooted(_) => (false, true),
+            };
+            let failure = (awaits_write && has_disk_fault).then_some(Err(Error::DiskFault));
+            is_over.then_some(Ok(())).or(failure)
+        });
+        self.proposals.poll(now, |block| {
+            let may_count = !protocol.is_outside_rule(block);
+            (!may_count || protocol.await_block(now, block)).then_some(Ok(may_count))
+        });
+        if has_disk_fault {
+            for (slot, block) in self.blocks.extract_if(.., |_, block| block.sent.is_some()) {
+                let _ = block.replier.send(Err(PublishError::NotStored(slot).into()));
+            }
         }
     }
 

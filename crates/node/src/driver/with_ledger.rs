@@ -217,7 +217,10 @@ impl<H: Host> Core<H> {
             self.protocol.ledger().handle_write_result(
                 self.now,
                 write,
-                result.or(Err(WriteFailed)),
+                result.map_err(|error| match error.is_full_disk() {
+                    true => WriteFailed::Full,
+                    false => WriteFailed::Other,
+                }),
             );
         }
     }

@@ -296,8 +296,8 @@ fn a_true_root_is_not_refused_for_having_waited_behind_hundreds() {
     assert!(!net.nodes[6].saw(&Event::RootRefused(second)));
 }
 
-#[test]
-fn a_wrong_root_that_seventeen_thousand_were_named_after_gets_its_outcome_on_asking_again() {
+/// A wrong root that 17,000 were named after, and the root that has passed it.
+fn passed_behind_seventeen_thousand() -> (Net, BlockRef, BlockRef) {
     let (mut net, [_, second]) = two_blocks(&[]);
     net.nodes[6].linked = false;
     let wrong = BlockRef::made_up(Slot(50), 0);
@@ -309,6 +309,20 @@ fn a_wrong_root_that_seventeen_thousand_were_named_after_gets_its_outcome_on_ask
     });
     net.set_last_root(6, Some(second));
     assert!(net.nodes[6].saw(&Event::Rooted(second)));
+    (net, wrong, second)
+}
+
+// Bug 216.
+#[test]
+#[should_panic(expected = "the root has no outcome")]
+fn a_wrong_root_is_refused_although_seventeen_thousand_were_named_after_it() {
+    let (net, wrong, _) = passed_behind_seventeen_thousand();
+    assert!(net.nodes[6].saw(&Event::RootRefused(wrong)), "the root has no outcome");
+}
+
+#[test]
+fn a_wrong_root_that_seventeen_thousand_were_named_after_gets_its_outcome_on_asking_again() {
+    let (mut net, wrong, second) = passed_behind_seventeen_thousand();
     let outcome = net.with(6, |it, now| it.set_root(now, wrong));
     assert_eq!(outcome, Err(RootError::Backwards { root: second, asked: wrong }));
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use kestrel_protocol::{
     BadCluster, Body, Cluster, EpochSpec, Event, NotReady, OpenError, PublishError, RootError,
-    RootStatus, Route, ScheduleKind, ValidatorFile, Write,
+    RootStatus, Route, ScheduleKind, ValidatorFile, Write, WriteFailed,
 };
 use kestrel_shred::{BlockRef, Lane, Lanes, Slot};
 
@@ -468,4 +468,22 @@ fn through_random_faults_a_node_roots_only_final_blocks_and_is_never_ready_witho
             assert!(finalized.iter().all(|&it| node.disk.read(it) == Some(bytes(3000, it.slot.0))));
         }
     }
+}
+
+#[test]
+fn a_cut_whose_write_has_failed_on_a_disk_with_room_is_written_again_as_a_whole() {
+    let mut net = Net::new(three_lanes(4));
+    let tips = grow(&mut net, [None; 3], 0..12);
+    net.run(800);
+    net.nodes[3].stalled = Some(Vec::new());
+    net.with(3, |it, now| it.set_cut(now, &tips)).unwrap();
+    let [first, second] = [(); 2].map(|()| {
+        let writes = net.nodes[3].stalled.replace(Vec::new()).unwrap();
+        let root = writes.into_iter().find(|it| matches!(it, Write::Root(_))).unwrap();
+        net.with(3, |it, now| it.handle_write_result(now, root.clone(), Err(WriteFailed::Other)));
+        net.run(2000);
+        let Write::Root(path) = root else { unreachable!() };
+        path
+    });
+    assert_eq!((first.len(), first), (12, second));
 }

@@ -1,4 +1,4 @@
-//! Wrong roots do not hold up a right one that is named after them, however many they are and wherever they lie (T3, D8).
+//! Wrong roots do not hold up a right one, however many they are and wherever they lie (T3, D8).
 
 use kestrel_protocol::{
     Counter, Event, Message, Request, ScheduleKind, ValidatorFile, Write, WriteFailed,
@@ -9,10 +9,10 @@ use crate::consensus_slots::{launch, open_at, publish};
 use crate::net::*;
 use crate::traffic::message;
 
-const BEHIND: usize = 3;
+pub const BEHIND: usize = 3;
 
 /// Four validators. One has missed a chain with a block in each of `slots`, and their openings too.
-fn gap(slots: impl IntoIterator<Item = u64>, link_mbit: u32) -> (Net, Vec<BlockRef>) {
+pub fn gap(slots: impl IntoIterator<Item = u64>, link_mbit: u32) -> (Net, Vec<BlockRef>) {
     let file = ValidatorFile { schedule: ScheduleKind::Consensus, ..with_links(4, link_mbit) };
     let (mut net, mut chain) = (launch(file), Vec::new());
     net.nodes[BEHIND].linked = false;
@@ -28,7 +28,7 @@ fn gap(slots: impl IntoIterator<Item = u64>, link_mbit: u32) -> (Net, Vec<BlockR
     (net, chain)
 }
 
-fn made_up(slots: std::ops::Range<u64>) -> Vec<BlockRef> {
+pub fn made_up(slots: std::ops::Range<u64>) -> Vec<BlockRef> {
     slots.map(|slot| BlockRef::made_up(Slot(slot), 0)).collect()
 }
 
@@ -76,20 +76,18 @@ fn assert_found_between_wrong_ones(link_mbit: u32) {
     let (mut net, chain) = gap(120..125, link_mbit);
     name(&mut net, &[chain[4]]);
     name(&mut net, &[made_up(1..120), made_up(130..230)].concat());
-    net.run(30_000);
+    assert_reaches(&mut net, chain[4], 60_000);
     assert!(!net.nodes[BEHIND].saw(&Event::RootRefused(chain[4])));
-    name(&mut net, &[chain[4]]);
-    assert_reaches(&mut net, chain[4], 30_000);
     assert!(!net.nodes[BEHIND].saw(&Event::RootRefused(made_up(130..131)[0])));
 }
 
 #[test]
-fn a_right_root_between_wrong_ones_is_found_once_it_is_named_again() {
+fn a_right_root_is_found_between_wrong_ones_that_were_named_after_it() {
     assert_found_between_wrong_ones(1000);
 }
 
 #[test]
-fn a_right_root_between_wrong_ones_is_found_on_a_slow_link_once_it_is_named_again() {
+fn a_right_root_is_found_between_wrong_ones_on_a_slow_link() {
     assert_found_between_wrong_ones(100);
 }
 
@@ -158,12 +156,10 @@ fn a_right_root_that_thousands_of_wrong_ones_have_crowded_out_is_rooted_once_it_
 }
 
 #[test]
-fn a_right_root_is_not_given_up_although_thousands_of_wrong_ones_were_named_after_it() {
+fn a_right_root_is_rooted_although_thousands_of_wrong_ones_were_named_after_it() {
     let (mut net, right) = crowded_out();
-    net.run(390_000);
+    assert_reaches(&mut net, right, 400_000);
     assert!(!net.nodes[BEHIND].saw(&Event::RootRefused(right)));
-    name(&mut net, &[right]);
-    assert_reaches(&mut net, right, 10_000);
 }
 
 #[test]
@@ -331,8 +327,8 @@ fn is_rooted_on_a_full_disk(dead_blocks: u64) -> bool {
     for _ in 0..6000 {
         for write in net.nodes[BEHIND].stalled.replace(Vec::new()).unwrap() {
             let result = match &write {
-                Write::Set(_) | Write::BulkSet(_) => Err(WriteFailed),
-                Write::Trial(_) => Err(WriteFailed),
+                Write::Set(_) | Write::BulkSet(_) => Err(WriteFailed::Full),
+                Write::Trial(_) => Err(WriteFailed::Full),
                 _ => net.nodes[BEHIND].disk.apply(write.clone()),
             };
             net.with(BEHIND, |it, now| it.handle_write_result(now, write, result));

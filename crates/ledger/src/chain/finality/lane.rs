@@ -10,11 +10,13 @@ use kestrel_link::io::env::Env;
 use kestrel_link::time::Time;
 use kestrel_shred::{BlockRef, Lanes, Slot};
 
+use crate::chain::finality::probes::Probes;
 use crate::chain::forks::{LaneForks, Trace};
 use crate::chain::trail::{NamedRoot, Trail};
 use crate::io::action::Event;
 use crate::io::actions::Actions;
 use crate::io::errors::{RootError, RootStatus};
+use crate::io::storage::WriteFailed;
 
 /// The most roots that may wait for their blocks or for the disk. Beyond this the oldest is
 /// displaced, since writing a later root makes its ancestors durable too.
@@ -43,10 +45,11 @@ pub struct LaneFinality {
     /// The blocks that this node has signed while a later root was waiting, and when. At most [`MAX_WAITING`].
     signed: BTreeMap<BlockRef, Time>,
     pub trail: Trail,
+    probes: Probes,
     /// The root that the store is writing. Only one is written at a time.
     pub(super) writing: Option<BlockRef>,
-    /// The most blocks that one write may root, if a root has lately failed. A long path takes more
-    /// space, which on a full disk only the pruning after a short one can make.
+    /// The most blocks that one write may root, if a root has lately found the disk full. A long path takes
+    /// more space, which only the pruning after a short one can make.
     longest_path: Option<usize>,
     /// The slot of a root that was refused because the clock says that it has not started. Either
     /// the clock is slow or the client erred, and the next root that any lane accepts settles which.
@@ -173,16 +176,24 @@ impl LaneFinality {
 
     /// Points the trail at the root that was named last, of those that lack a block.
     pub fn aim_trail(&mut self, now: Time, forks: &LaneForks) {
-        let is_open = |root: BlockRef| match forks.awaited_start() {
-            Some(start) => root.slot > start.slot,
-            None => forks.may_be_rooted(root) && !forks.is_connected(Some(root)),
-        };
+        let is_open = |root| is_open(forks, root);
         if !self.target.is_some_and(|it| is_open(it.block)) {
             let open = self.waiting.iter().chain(&self.displaced).filter(|it| is_open(*it.0));
             let latest = open.max_by_key(|(_, naming)| naming.call);
             self.target = latest.map(|(&block, naming)| NamedRoot { block, at: naming.first_at });
         }
-        self.trail.aim_at(now, self.target);
+        self.trail.aim_at(now, forks, self.target);
+    }
+
+    /// The other roots whose headers are to be asked for now, because nothing has come of the target.
+    pub fn to_probe(&mut self, now: Time, forks: &LaneForks) -> Vec<NamedRoot> {
+        if !self.target.is_some_and(|it| self.trail.is_unheard_of(now, forks, it)) {
+            return Vec::new();
+        }
+        let is_due = |it: &NamedRoot| is_open(forks, it.block) && !self.trail.contains(it.block);
+        let named = self.displaced.iter().chain(&self.waiting);
+        let named = named.map(|(&block, it)| NamedRoot { block, at: it.first_at });
+        self.probes.choose(now, named.filter(is_due)).into_iter().filter(is_due).collect()
     }
 
     /// The awaited start, if it is held. It counts as being written.
@@ -307,9 +318,17 @@ impl LaneFinality {
     }
 
     /// Notes that the store failed to write the root. The next sweep tries again.
-    pub(super) fn root_failed(&mut self) {
-        if self.writing.take().is_some() {
+    pub(super) fn root_failed(&mut self, why: WriteFailed) {
+        if self.writing.take().is_some() && why == WriteFailed::Full {
             self.longest_path = Some(1);
         }
+    }
+}
+
+/// Whether a block has yet to be fetched before the named `root` can be written.
+fn is_open(forks: &LaneForks, root: BlockRef) -> bool {
+    match forks.awaited_start() {
+        Some(start) => root.slot > start.slot,
+        None => forks.may_be_rooted(root) && !forks.is_connected(Some(root)),
     }
 }

@@ -5,6 +5,7 @@
 //! tip holds up no other.
 
 mod lane;
+mod probes;
 
 use std::collections::BTreeSet;
 use std::ops::{Deref, DerefMut};
@@ -102,8 +103,8 @@ impl Finality {
     }
 
     /// Notes that the store failed to write the root. The next sweep tries again.
-    pub fn root_failed(&mut self) {
-        self.values_mut().for_each(LaneFinality::root_failed);
+    pub fn root_failed(&mut self, why: WriteFailed) {
+        self.values_mut().for_each(|lane| lane.root_failed(why));
     }
 
     /// Whether nothing that is held can be rooted, and no rival is left on a rooted chain. Only the

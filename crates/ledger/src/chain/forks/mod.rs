@@ -118,3 +118,45 @@ impl DerefMut for Forks {
         &mut self.0
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+    use std::time::Duration;
+
+    use kestrel_shred::PublicKey;
+
+    use super::*;
+
+    /// Holds the live blocks of a day behind a gap as long, and then fetches and roots the gap one block at a time.
+    fn catch_up_on_a_day() -> Forks {
+        const DAY: u64 = 216_000;
+        let block = |slot| BlockRef::made_up(Slot(slot), 1);
+        let info = |slot: u64| BlockInfo {
+            block: block(slot),
+            parent: slot.checked_sub(1).map(block),
+            len: 1,
+            signer: PublicKey([0; 32]),
+        };
+        let mut forks = Forks::new(&Recovered::default(), Lanes::ONE);
+        for slot in DAY..2 * DAY {
+            forks.insert(info(slot));
+            assert_eq!(forks.trace(block(slot)), Trace::Lacks(block(DAY - 1)));
+        }
+        for slot in 0..DAY {
+            assert_eq!(forks.first_lacking(block(2 * DAY - 1)), Some(block(DAY - 1)));
+            forks.insert(info(slot));
+            forks[Slot(slot)].advance(&[block(slot)]);
+        }
+        forks
+    }
+
+    /// It takes about a second. If a block cost time for each one that is held, it would take hours.
+    #[test]
+    fn a_block_costs_no_more_for_a_day_of_others_being_held() {
+        let (done, result) = mpsc::channel();
+        std::thread::spawn(move || done.send(catch_up_on_a_day()[Slot(0)].tip()));
+        let tip = result.recv_timeout(Duration::from_secs(60)).unwrap();
+        assert_eq!(tip.map(|it| it.slot), Some(Slot(431_999)));
+    }
+}
