@@ -1,4 +1,4 @@
-# 245. Wrong roots in a gap held up every right root (fixed in part)
+# 245. Wrong roots in a gap held up every right root
 
 ## How it showed
 
@@ -56,3 +56,9 @@ The second window alone, with turns of 1 s, did not find the right root within 3
 ## Review
 
 An independent tester attacked the fix on real processes at `0a00b62`, and found bugs 260, 261 and 265.
+
+## The rest of it
+
+Once the trail followed [one chain](../one-chain-of-roots.md), a right root was not fetched if wrong ones were named after it. Now, while no header of the latest root has come for 1 s,
+16 other waiting roots a second are asked for their headers (`chain/finality/probes.rs`). One that exists goes on the trail. Three tests in `wrong_roots.rs` no longer name
+the right root again, and have their first names back. The script that showed it goes on to show [105](105-a-mistyped-root-stays.md), and is listed under that number.

@@ -88,14 +88,20 @@ fn a_block_that_has_left_every_memory_is_fetched_from_a_clients_store() {
 
 #[test]
 fn a_node_serves_a_block_from_its_clients_store_after_it_has_fetched_that_block_in_vain() {
-    let (mut net, data) = (started(4, 0), bytes(300_000, 1));
+    let file =
+        ValidatorFile { schedule: ScheduleKind::Consensus, leaders: Vec::new(), ..file([1; 4]) };
+    let (mut net, data) = (Net::new(file, 0), bytes(300_000, 1));
+    net.run(2000);
+    for node in &mut net.nodes {
+        node.core.open_slot(net.now, Slot(1), key(0).public()).unwrap();
+    }
     let block = net.publish(0, 1, &data);
     net.run(500);
     net.nodes[2].store.0 = net.nodes[2].deliveries(block)[0].0.to_vec();
     net.nodes[2].core.fetch(net.now, block).unwrap();
     net.nodes[2].core.cancel(block);
     net.nodes[1].core.fetch(net.now, block).unwrap();
-    net.run(2000);
+    net.run(10_000);
     assert!(net.nodes[1].has_delivered(block, &data, 2));
 }
 

@@ -34,6 +34,8 @@ impl Ledger {
         tips: &[(Lane, Option<BlockRef>)],
         naming: Naming,
     ) -> Result<RootStatus, RootError> {
+        let is_old_start = naming == Naming::Start && !self.reaches_coming_roots(tips);
+        let naming = if is_old_start { Naming::Root } else { naming };
         let judged: Result<Vec<_>, _> =
             tips.iter().map(|&(lane, tip)| self.judge_tip(link, lane, tip, naming)).collect();
         let status = judged.map(|statuses| {
@@ -82,6 +84,11 @@ impl Ledger {
         }
     }
 
+    /// A client that names an ancestor of the coming root cannot know that no later block is final, in any lane.
+    fn reaches_coming_roots(&self, tips: &[(Lane, Option<BlockRef>)]) -> bool {
+        tips.iter().all(|&(lane, tip)| tip >= self.coming_root(lane))
+    }
+
     /// Takes tips that have all passed. What they say of the node is decided for the cut as a whole.
     fn take_cut(
         &mut self,
@@ -90,11 +97,9 @@ impl Ledger {
         naming: Naming,
         statuses: &[RootStatus],
     ) {
-        // A client that names an ancestor of the root in any lane is behind the node, and tells it nothing. One that
-        // names an ancestor of the coming root cannot know that no later block is final.
+        // A client that names an ancestor of the root in any lane is behind the node, and tells it nothing.
         let is_behind = tips.iter().any(|&(lane, tip)| tip < self.forks[lane].root());
-        let takes_back = naming == Naming::LastRoot
-            && tips.iter().all(|&(lane, tip)| tip >= self.coming_root(lane));
+        let takes_back = naming == Naming::LastRoot && self.reaches_coming_roots(tips);
         let starts = Vec::from_iter(tips.iter().filter(|it| self.starts_lane(it.0, naming)));
         starts.into_iter().for_each(|&(lane, tip)| self.take_start(link, lane, tip));
         if takes_back || statuses.iter().any(|&it| it != RootStatus::Rooted) {

@@ -487,3 +487,18 @@ fn a_cut_whose_write_has_failed_on_a_disk_with_room_is_written_again_as_a_whole(
     });
     assert_eq!((first.len(), first), (12, second));
 }
+
+#[test]
+fn a_start_that_is_behind_the_root_in_one_lane_replaces_that_of_no_other() {
+    let mut net = Net::new(three_lanes(4));
+    let old = grow(&mut net, [None; 3], 0..3);
+    let held = grow(&mut net, old, 3..4);
+    net.run(300);
+    net.nodes[3].linked = false;
+    let new = grow(&mut net, held, 7..8);
+    net.with(3, |it, now| it.start_from_cut(now, &new)).unwrap();
+    _ = net.with(3, |it, now| it.start_from_cut(now, &old));
+    net.nodes[3].linked = true;
+    net.run(10_000);
+    assert_eq!(net.nodes[3].protocol.cut(), new);
+}

@@ -1,7 +1,7 @@
 //! Wrong roots do not hold up a right one, however many they are and wherever they lie (T3, D8).
 
 use kestrel_protocol::{
-    Counter, Event, Message, Request, ScheduleKind, ValidatorFile, Write, WriteFailed,
+    Counter, Event, Message, NotReady, Request, ScheduleKind, ValidatorFile, Write, WriteFailed,
 };
 use kestrel_shred::{BlockRef, Slot};
 
@@ -384,4 +384,15 @@ fn a_root_that_is_rooted_on_the_way_to_one_named_before_it_is_not_refused() {
     lose_requests(&mut net, |_| false);
     assert_reaches(&mut net, chain[4], 5000);
     assert!(!net.nodes[BEHIND].saw(&Event::RootRefused(chain[2])));
+}
+
+#[test]
+fn a_node_is_behind_the_last_root_although_hundreds_of_wrong_ones_had_displaced_it() {
+    let (mut net, chain) = gap(1..=10, 1000);
+    net.run(3000);
+    lose_requests(&mut net, |it| !matches!(it, Request::Status { .. }));
+    name(&mut net, &made_up(100..400));
+    net.set_last_root(BEHIND, Some(chain[9]));
+    net.run(3000);
+    assert_eq!(net.nodes[BEHIND].protocol.readiness(net.now), Err(NotReady::Behind));
 }

@@ -307,6 +307,9 @@ impl LaneFinality {
     pub fn refuse(&mut self, out: &mut Actions, root: BlockRef) {
         let was_target = self.target.take_if(|it| it.block == root).is_some();
         if self.waiting.remove(&root).or(self.displaced.remove(&root)).is_some() || was_target {
+            if self.waiting.len() < MAX_WAITING {
+                self.waiting.extend(self.displaced.pop_last());
+            }
             out.emit(Event::RootRefused(root));
             self.trail.give_up_start(root);
             self.trail.keep_named(|block| {
