@@ -197,7 +197,7 @@ impl Planner<'_> {
     fn probes(&self, finality: &mut Finality, steps: &mut usize) -> Vec<Want> {
         let mut wants = Vec::new();
         for (lane, forks) in finality.values_mut().zip(self.forks.values()) {
-            for root in lane.to_probe(self.env.now, forks) {
+            for root in lane.roots_to_probe(self.env.now, forks) {
                 if forks.holds(root.block)
                     || self.outline(steps, root.block, Trust::Final).is_some()
                 {

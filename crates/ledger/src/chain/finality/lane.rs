@@ -186,7 +186,7 @@ impl LaneFinality {
     }
 
     /// The other roots whose headers are to be asked for now, because nothing has come of the target.
-    pub fn to_probe(&mut self, now: Time, forks: &LaneForks) -> Vec<NamedRoot> {
+    pub fn roots_to_probe(&mut self, now: Time, forks: &LaneForks) -> Vec<NamedRoot> {
         if !self.target.is_some_and(|it| self.trail.is_unheard_of(now, forks, it)) {
             return Vec::new();
         }
