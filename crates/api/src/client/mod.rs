@@ -499,7 +499,8 @@ impl Client {
         self.stub().list_peers(request).await?.into_inner().try_into()
     }
 
-    /// The leaders of `count` slots from `first` on, or of as many as the node has epochs for.
+    /// The leaders of `count` slots from `first` on, or of as many as the node has epochs for. The key is all
+    /// zeros for a slot without a known leader, as in an empty lane.
     pub async fn leaders(&self, first: Slot, count: u32) -> Result<Vec<PublicKey>, Status> {
         let request =
             self.request(proto::GetLeadersRequest { lane: self.lane, first_slot: first.0, count });

@@ -499,7 +499,8 @@ impl Turbine for Service {
         }
         let cluster = self.lane(lane)?.cluster().await.map_err(refusal)?;
         let slots = (first_slot..=u64::MAX).take(count as usize).map(Slot);
-        let leaders = slots.map_while(|slot| Some(name_bytes(cluster.signer(slot)?.0))).collect();
+        let leader = |slot| name_bytes(cluster.signer(slot).map_or([0; 32], |key| key.0));
+        let leaders = slots.take_while(|&slot| cluster.governs(slot)).map(leader).collect();
         Ok(Response::new(proto::GetLeadersResponse { leaders }))
     }
 }

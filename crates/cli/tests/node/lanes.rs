@@ -215,3 +215,12 @@ fn the_doctor_and_the_planner_count_every_lane() {
     let plan = net.run("plan validators.toml --down 0 --loss 0").ok();
     assert!(plan.contains("4 validators, with 3 blocks of"), "{plan}");
 }
+
+// Bug 865.
+#[tokio::test]
+async fn the_leaders_of_an_empty_lane_are_listed_up_to_the_last_epochs_end() {
+    let (_net, clients) =
+        Devnet::with_options(1, "--nodes 1 --lanes 2 --last-slot 9999").launch().await;
+    let leaders = clients[0].lane(Lane(1)).leaders(Slot(9997), 10).await.unwrap();
+    assert_eq!(leaders, [kestrel_node::PublicKey([0; 32]); 3]);
+}

@@ -18,7 +18,11 @@ use crate::protocol::Protocol;
 impl Protocol {
     /// The next event, write, query or request for a signature.
     pub fn poll_action(&mut self) -> Option<Action> {
-        self.ledger.poll_action()
+        let action = self.ledger.poll_action();
+        if let Some(Action::Event(event)) = &action {
+            self.told_roots.note(self.link.env.lanes(), event);
+        }
+        action
     }
 
     /// Whether everything is on disk that [`allow_signing_from`](Self::allow_signing_from),

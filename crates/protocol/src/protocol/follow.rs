@@ -81,7 +81,9 @@ impl Protocol {
 
     /// Whose feed this node has, and whom it feeds.
     pub fn feed_status(&self) -> FeedStatus {
-        self.follow.status(&self.link.env, &self.link.out)
+        let mut status = self.follow.status(&self.link.env, &self.link.out);
+        status.refusal = status.refusal.or_else(|| self.told_roots.refusal());
+        status
     }
 
     /// Takes a datagram that [`Greeting::parse`] has accepted, with its source address.
@@ -160,7 +162,12 @@ impl Protocol {
                     );
                     self.take_outputs();
                     match named {
-                        Ok(_) => self.follow.note_taken(tips),
+                        Ok(_) => {
+                            tips.iter()
+                                .filter_map(|&(_, tip)| tip)
+                                .for_each(|it| self.told_roots.add(it));
+                            self.follow.note_taken(tips);
+                        }
                         Err(refusal) => self.follow.note_refusal(now, refusal),
                     }
                 }

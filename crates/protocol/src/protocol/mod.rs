@@ -8,6 +8,7 @@ mod publish;
 mod roots;
 mod store;
 mod terms;
+mod told_roots;
 
 use std::sync::Arc;
 
@@ -25,6 +26,8 @@ use kestrel_link::{Change, Identity, Link};
 
 use kestrel_ledger::io::storage::Recovered;
 
+use self::told_roots::ToldRoots;
+
 /// One validator, without sockets, threads, disk or clock.
 ///
 /// Give it packets, ticks, and the results of its writes, queries and signature requests, each with a monotonic
@@ -37,6 +40,7 @@ pub struct Protocol {
     broadcast: Broadcast,
     ledger: Ledger,
     follow: Follow,
+    told_roots: ToldRoots,
 }
 
 impl Protocol {
@@ -54,7 +58,7 @@ impl Protocol {
         link.env.term = recovered.instructions.term.map_or(0, |term| term.number);
         let mut broadcast = Broadcast::new(&link, compute);
         let ledger = Ledger::new(&mut link, &mut broadcast, recovered);
-        let mut this = Self { link, broadcast, ledger, follow };
+        let mut this = Self { link, broadcast, ledger, follow, told_roots: ToldRoots::default() };
         this.take_outputs();
         Ok(this)
     }
@@ -62,7 +66,7 @@ impl Protocol {
     /// Does whatever has become due. Calling it early is harmless.
     pub fn tick(&mut self, now: Time) {
         self.advance_to(now);
-        let Self { link, broadcast, ledger, follow } = self;
+        let Self { link, broadcast, ledger, follow, .. } = self;
         let is_sweep = now >= broadcast.sweep_at();
         link.note_awake();
         follow.tick(link, broadcast);
@@ -105,7 +109,7 @@ impl Protocol {
     /// This must follow every call that can make the broadcast give something out.
     fn take_outputs(&mut self) {
         while let Some(output) = self.broadcast.poll() {
-            let Self { link, broadcast, ledger, follow } = self;
+            let Self { link, broadcast, ledger, follow, .. } = self;
             match &output {
                 Output::Set(coded) => follow.feed(link, broadcast, coded),
                 Output::Received { from, route, shred, is_useful } => {
@@ -128,7 +132,7 @@ impl Protocol {
     }
 
     fn handle_message(&mut self, from: ValidatorIndex, message: Message) -> Result<(), DropReason> {
-        let Self { link, broadcast, ledger, follow } = self;
+        let Self { link, broadcast, ledger, follow, .. } = self;
         match message {
             Message::Request(..) => ledger.handle_message(link, broadcast, from, message)?,
             Message::Tip(nonce, tip, _) => {
