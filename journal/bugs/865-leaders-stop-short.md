@@ -1,7 +1,9 @@
 # Bug 865: leaders stop short
 
-**Seen** on real processes at `f09f8360`, by an independent test of the clients. `GetLeaders` stops at an empty lane, as if no epoch were known.
+**Found** on real processes by an independent test of the clients. `GetLeaders` stopped at an empty lane, as if no epoch were known.
 
-**Cause,** by reading: `get_leaders` ends at the first place without a signer.
+**Cause.** It ended at the first place without a signer. A slot that consensus had not opened ended it too.
 
-**Open,** with no marked test yet.
+**Fix.** It ends with the known epochs, and such a slot has a key of zeros. An empty entry would make older clients fail.
+
+**Test.** `the_leaders_of_an_empty_lane_are_listed_up_to_the_last_epochs_end`.
