@@ -8,7 +8,7 @@ use std::sync::Arc;
 use kestrel_migrate::{Error, Migration, Report};
 use kestrel_protocol::{Dropped, StoreReader};
 use kestrel_shred::{BlockId, BlockRef, Slot};
-use kestrel_store::{Access, Disk, Store};
+use kestrel_store::{Access, Disk, Recovery, Store};
 use kestrel_testkit::{FrailArchive, FrailDisk, Image};
 
 const DATA: &str = "/data";
@@ -115,9 +115,8 @@ impl Old {
         assert!(self.image.files().keys().all(|path| now.read(path) == self.image.read(path)));
     }
 
-    fn assert_whole(&self, disk: &FrailDisk) {
-        let disk = FrailDisk::new(disk.machine().image.after_power_cut(0));
-        let (mut store, found) = self.open(&disk).unwrap();
+    fn assert_holds_all(&self, disk: &FrailDisk) {
+        let (mut store, found) = self.open(disk).unwrap();
         let _archiver = store.archive_to(Arc::new(self.archive.clone()), u64::MAX);
         let mut reader = store.reader().with_archive();
         let chain = Vec::from_iter(reader.walk_chain(Slot(0)).map(|it| it.unwrap().block));
@@ -145,11 +144,20 @@ impl Old {
         } else {
             let (slot, signer) = found.proofs[0];
             assert!(reader.proof_against(slot, signer).is_some());
-            let had_witnesses = self.image.files().contains_key(Path::new("/data/witnesses"));
+            let had_witnesses = self
+                .image
+                .files()
+                .keys()
+                .any(|it| it.ends_with("witnesses") || it.ends_with("head"));
             assert_eq!(!reader.witnesses(slot).is_empty(), had_witnesses, "format 4 kept none");
             assert!(matches!(found.dropped[0], Dropped::Pruned(block) if block.slot == slot));
         }
         assert!(self.heights.iter().all(|it| found.led.contains(it.slot) == (self.node == LEADER)));
+    }
+
+    fn assert_whole(&self, disk: &FrailDisk) {
+        let disk = FrailDisk::new(disk.machine().image.after_power_cut(0));
+        self.assert_holds_all(&disk);
         let (old, now) = (self.image.files(), disk.machine().image.files());
         assert_eq!(
             Vec::from_iter(now.keys().filter(|it| old.contains_key(*it))),
@@ -170,6 +178,20 @@ fn every_old_format_comes_over_whole_with_its_archive_ids_proofs_and_signed_slot
         assert_eq!((report.format, report.damaged_forks), (format, vec![]));
         assert_eq!(old.migrate(&disk).unwrap(), None);
         old.assert_whole(&disk);
+    }
+}
+
+#[test]
+fn a_folder_of_the_last_release_needs_no_migration_and_is_whole_before_and_after_a_recovery() {
+    for old in [LEADER, KEEPER, JOINER].map(|node| Old::unpack("format-7", node)) {
+        assert_eq!(old.migrate(&old.disk()).unwrap(), None);
+        old.assert_holds_all(&old.disk());
+        let disk = old.disk();
+        disk.machine().image.lose("/data/checkpoint".as_ref());
+        let mut recovery = Recovery::open(Arc::new(disk.clone()), DATA.as_ref()).unwrap();
+        recovery.set_archive(Arc::new(old.archive.clone())).unwrap();
+        assert!(recovery.run(|_, _| ()).unwrap().incomplete.is_empty());
+        old.assert_holds_all(&disk);
     }
 }
 
