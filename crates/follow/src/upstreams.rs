@@ -484,9 +484,9 @@ impl Upstreams {
                 successor.avoided_until = now + AVOIDANCE;
             }
         }
-        // A feed that works is never left for an upstream that has withheld, nor for one so deep that its own
-        // feed may come through this node, which would close a ring.
-        let may_descend = |it: &Upstream| it.rank(now).depth > self.depth(now).map(|own| own + 1);
+        // A feed that works is never left for an upstream that has withheld, nor for one that is no nearer to the
+        // validators than this node. That one's feed may come through this node, or be about to, which would close a ring.
+        let may_descend = |it: &Upstream| it.rank(now).depth >= self.depth(now);
         let has_working_feed = self.depth(now).is_some() && !self.is_withheld;
         let is_eligible = |it: &Upstream| {
             it.would_feed(now)

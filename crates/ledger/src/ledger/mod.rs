@@ -15,12 +15,14 @@ mod on_root;
 mod on_write;
 mod timers;
 
+use std::collections::BTreeMap;
 use std::mem::take;
 use std::sync::Arc;
 
 use kestrel_broadcast::Broadcast;
 use kestrel_link::Link;
 use kestrel_link::cluster::Cluster;
+use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::time::Time;
 use kestrel_shred::{BlockId, BlockInfo, BlockRef, Lane, PerLane, PublicKey, Slot};
 
@@ -78,8 +80,8 @@ pub struct Ledger {
     wants: Wants,
     mending: Mending,
     status_poller: StatusPoller,
-    /// The lane whose tip went into the latest answer to a poll.
-    told_lane: Lane,
+    /// The lane whose tip went into the latest answer to each peer. Former guests go when a peer is added.
+    told_lanes: BTreeMap<ValidatorIndex, Lane>,
     readiness: Readiness,
 }
 
@@ -124,7 +126,7 @@ impl Ledger {
             witnesses: WitnessLog::default(),
             wants: Wants::default(),
             mending: Mending::default(),
-            told_lane: Lane(0),
+            told_lanes: BTreeMap::new(),
             status_poller: StatusPoller::new(&link.env, &mut link.out),
             readiness: Readiness::new(&link.env),
             out: Actions::default(),

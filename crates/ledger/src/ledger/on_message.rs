@@ -79,10 +79,15 @@ impl Ledger {
         let (env, out) = (&link.env, &mut link.out);
         // The peer may fetch this tip, so do not name a block that cannot be served.
         let last = env.schedule().latest_possible(env.now);
-        // An answer has room for one tip, so the lanes take turns.
-        self.told_lane =
-            link.env.lanes().iter().find(|&it| it > self.told_lane).unwrap_or_default();
-        let tip = self.forks[self.told_lane].undamaged_tip(last, self.wants.damaged());
+        if !self.told_lanes.contains_key(&peer) {
+            self.told_lanes.retain(|&it, _| !it.is_guest() || out.guests().get(it).is_some());
+        }
+        // An answer has room for one tip, so the lanes take turns. Each peer has its own, or peers that poll
+        // in step would each hear of the same lane for ever. New peers begin at different lanes.
+        let next = |told| env.lanes().iter().find(|&it| it > told).unwrap_or_default();
+        let start = env.lanes().lane_of(Slot(self.told_lanes.len() as u64 + 1));
+        let lane = *self.told_lanes.entry(peer).and_modify(|it| *it = next(*it)).or_insert(start);
+        let tip = self.forks[lane].undamaged_tip(last, self.wants.damaged());
         out.send_message(env, peer, &Message::Tip(nonce, tip, env.cluster.digests(tip)));
         // Looking for the proofs that the peer lacks is work too, and is done only if one can be sent.
         if broadcast.server.may_read(env, out, peer) {

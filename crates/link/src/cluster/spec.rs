@@ -127,11 +127,17 @@ impl EpochSpec {
         self.first_slot..=self.last_slot
     }
 
-    /// Whether `other` is this epoch, whatever end it names.
+    /// Whether `other` is this epoch, whatever end it names. The addresses of the validator file's epoch do not
+    /// count either: each node has its own, from its copy of the file and its lookups of host names.
     pub(super) fn is_same_as(&self, other: &Self) -> bool {
         let Self { first_slot, last_slot: _, validators, leaders, max_block_bytes } = other;
-        (&self.first_slot, &self.validators, &self.leaders, &self.max_block_bytes)
-            == (first_slot, validators, leaders, max_block_bytes)
+        let is_same_entry = |(own, other): (&Validator, &Validator)| match first_slot {
+            Slot(0) => *own == Validator { address: own.address, ..*other },
+            _ => own == other,
+        };
+        (&self.first_slot, self.validators.len(), &self.leaders, &self.max_block_bytes)
+            == (first_slot, validators.len(), leaders, max_block_bytes)
+            && self.validators.iter().zip(validators).all(is_same_entry)
     }
 
     /// The epoch's digest, which stays the same when the epoch is extended.

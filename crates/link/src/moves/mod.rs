@@ -19,6 +19,8 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use kestrel_shred::Slot;
+
 use self::budget::{Budget, Work};
 pub use self::survey::PeersTime;
 use self::survey::Survey;
@@ -142,7 +144,9 @@ impl Moves {
         let Some(me) = env.me else { return };
         let address = self.own_address(env, me);
         let rival = self.twin(env, out).map_or_else(|| listed(env, me), |twin| twin.address);
-        if rival != address {
+        // Only a later epoch is the same at every node. Validator files are edited, and host names change.
+        let is_listed_by_file = env.cluster.epoch_at(env.now).spec().first_slot == Slot(0);
+        if rival != address || (self.own.address.is_some() && is_listed_by_file) {
             self.own.needed_at = env.now;
         } else if env.now > self.own.needed_at + patience(out) {
             return;

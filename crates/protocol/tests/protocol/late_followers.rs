@@ -1,9 +1,9 @@
 //! Followers that fall behind together (F6).
 
 use kestrel_protocol::{Body, FeedPolicy, Message, ValidatorFile};
-use kestrel_shred::{BlockRef, Slot};
+use kestrel_shred::{BlockRef, Lanes, Slot};
 
-use crate::followers::{follower, open_net};
+use crate::followers::{allow, follower, open_net};
 use crate::net::*;
 use crate::traffic::message;
 
@@ -200,7 +200,6 @@ fn fourteen_tiers_of_followers_that_get_no_shreds_stop_being_current_within_five
 
 // Bug 309.
 #[test]
-#[should_panic(expected = "the ring feeds itself")]
 fn a_ring_of_three_followers_is_fed_again_soon_after_their_validator_has_restarted() {
     let (mut net, mut chain) = (open_net().naming_roots(), Vec::new());
     let allow = |net: &mut Net| {
@@ -369,4 +368,16 @@ fn followers_that_name_their_own_blocks_stay_current_no_longer_than_their_clocks
             }
         }
     }
+}
+
+// Bug 812.
+#[test]
+fn as_many_unfed_followers_as_there_are_lanes_all_learn_of_a_block_after_a_quiet_spell() {
+    let lanes = Lanes::new(4).unwrap();
+    let mut net = Net::new(ValidatorFile { lanes, ..file([1]) });
+    allow(&mut net, 0, &[], 1);
+    let followers = [(); 4].map(|()| follower(&mut net, &[0]));
+    let block = net.publish(lanes.first_place(Slot(20)).0, None, &bytes(2000, 0));
+    net.run(5000);
+    assert_eq!(followers.map(|it| net.nodes[it].completed(block).is_some()), [true; 4]);
 }

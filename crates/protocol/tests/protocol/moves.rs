@@ -391,3 +391,33 @@ fn one_round_reaches_all_of_2000_members_in_a_second_and_in_small_bursts() {
     }
     assert!(told.into_iter().eq((0..2000).map(address)));
 }
+
+// Bug 836.
+#[test]
+fn a_mover_goes_on_announcing_an_address_that_only_its_own_validator_file_lists() {
+    let (mut net, mut own) = (running(file([1; 8])), file([1; 8]));
+    own.validators[MOVER].address = elsewhere(1);
+    let common = std::mem::replace(&mut net.cluster, Cluster::new(own).unwrap().into());
+    move_to(&mut net, MOVER, elsewhere(1));
+    net.cluster = common;
+    net.run(10_000);
+    restart(&mut net, 0);
+    net.run(1000);
+    assert_found(&net, MOVER, elsewhere(1));
+}
+
+// Bug 837.
+#[test]
+fn the_first_epoch_is_extended_whatever_addresses_a_nodes_validator_file_has() {
+    let mut net = running(ending(19, file([1; 8])));
+    let mut spec = EpochSpec { last_slot: Slot(99), ..net.cluster.epoch(Slot(0)).spec().clone() };
+    spec.validators[MOVER].address = elsewhere(1);
+    (0..8).for_each(|node| net.with(node, |it, now| it.add_epoch(now, spec.clone())).unwrap());
+    net.run_to_slot(20);
+    restart(&mut net, 0);
+    net.run_to_slot(30);
+    assert_found(&net, MOVER, address(MOVER));
+    assert_all_get_blocks(&mut net);
+    spec.validators[MOVER].stake += 1;
+    assert!(net.with(0, |it, now| it.add_epoch(now, spec)).is_err());
+}
