@@ -12,15 +12,15 @@ If all three avoid their validator, each goes back to it only until the next one
 
 ## Fix
 
-None yet. Preferring an avoided upstream to one whose depth has not settled may mend it, and has not been tried.
+A working feed is left only for an upstream whose depth is below the follower's own. No such move can close a ring, even if several are made at once.
 
 ## Tests
 
-`a_ring_of_three_followers_is_fed_again_soon_after_their_validator_has_restarted` is expected to fail.
+`a_ring_of_three_followers_is_fed_again_soon_after_their_validator_has_restarted` fails without the fix.
 
 ## Cost
 
-None.
+A follower stays with a restarted upstream that feeds it.
 
 ## Failed tries
 
