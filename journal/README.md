@@ -117,6 +117,7 @@ The [glossary](../docs/glossary.md) explains the terms. Older pages say *view* f
 | [planner](planner.md) | How does `kestrel plan` predict rare failures, and how well? |
 | [against-agave](against-agave.md) | How was Agave measured without overstating its cost? |
 | [promises](promises.md) | What did the documents promise, and what has changed? |
+| [right-to-sign](right-to-sign.md) | How does a host or a signer know that its record is the latest? |
 | [fast-tests](fast-tests.md) | What made the tests slow, and why did the launcher report lost data? |
 | [log-trials](log-trials.md) | What did an attempt to lose data from the log find? |
 | [checking-the-told-ledger](checking-the-told-ledger.md) | What did an attempt to break floors, readiness, epochs and proofs find? |

@@ -1,7 +1,7 @@
-# Bug 871: handover from a full disk
+# Bug 871: a handover from a full disk left both hosts standing by
 
-**Seen** on real processes at `f09f8360`, by an independent test of the operator's tools. A handover from a full disk leaves both hosts standing by (seen once).
-
-It has not been repeated, nor run without its trigger.
-
-**Open,** with no marked test yet.
+- **Found by** an independent test of the operator's tools.
+- **Seen:** The old host stood by, and gave no ticket.
+- **Cause:** It stood by before it knew that it could store the term.
+- **Fix:** It tries its record of terms first, and does not wait for its log.
+- **Test:** `a_handover_is_refused_while_either_host_cannot_write_its_record_of_terms`, and its script

@@ -1,7 +1,7 @@
-# Bug 873: a new token ends the signer
+# Bug 873: a new token ended the signer
 
-**Seen** on real processes at `f09f8360`, by an independent test of the operator's tools. A signer exits for good if its copy of a new token comes late (seen once).
-
-It has not been repeated, nor run without its trigger.
-
-**Open,** with no marked test yet.
+- **Found by** an independent test of the operator's tools.
+- **Seen:** The signer exited if its copy of the token came a second late.
+- **Cause:** A refused token was always final.
+- **Fix:** A signer that has been connected keeps trying.
+- **Test:** `a_signer_waits_for_its_copy_of_a_new_token`

@@ -36,6 +36,7 @@ pub struct NodeFile {
     remote_signer: Option<RemoteSigner>,
     /// A key of this host's own, which makes the node a hot spare.
     pub spare_key_file: Option<PathBuf>,
+    terms_dir: Option<PathBuf>,
     pub validator_file: PathBuf,
     /// `false` runs the transport alone. That spares a team with its own store a second copy of each block, and the wait
     /// for its sync. It must be said, so that a config which has lost its `data_dir` is refused. See journal/transport.md.
@@ -177,7 +178,7 @@ impl NodeFile {
     /// Reads the config file, but none of the files that it names.
     pub fn read(path: &Path) -> Result<Self> {
         let text = read_text(path)?;
-        let mut file: Self = toml::from_str(&text).with_context(|| path.display().to_string())?;
+        let mut file: Self = parse_toml(&text, path)?;
         file.table = text.parse()?;
         let Api { listen, token_file, tls_certificate_file, tls_key_file } = &mut file.api;
         let sockets = listen.iter_mut().filter_map(|address| match address {
@@ -189,6 +190,7 @@ impl NodeFile {
             &mut file.data_dir,
             &mut file.signing_key_file,
             &mut file.spare_key_file,
+            &mut file.terms_dir,
             token_file,
             tls_certificate_file,
             tls_key_file,
@@ -233,6 +235,9 @@ impl NodeFile {
         };
         let spare_key = self.spare_key_file.as_deref().map(read_key_file);
         config.spare_key = spare_key.transpose().context("spare_key_file")?;
+        let own_key_file = self.spare_key_file.as_ref().unwrap_or(&self.key_file);
+        config.terms_dir =
+            self.terms_dir.clone().or(Some(own_key_file.with_added_extension("terms")));
         (config.bind, config.public_ip) = (self.bind, self.public_ip);
         config.public_address = self.public_address;
         (config.upstreams, config.feed) = (self.upstreams.clone(), self.feed.clone());
@@ -309,7 +314,12 @@ fn read_secret(path: &Path) -> Result<Zeroizing<Vec<u8>>> {
 }
 
 pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    toml::from_str(&read_text(path)?).with_context(|| path.display().to_string())
+    parse_toml(&read_text(path)?, path)
+}
+
+fn parse_toml<T: DeserializeOwned>(text: &str, path: &Path) -> Result<T> {
+    let parsed = toml::from_str(text).map_err(|error| FileProblem::of_toml(text, error));
+    parsed.with_context(|| path.display().to_string())
 }
 
 pub fn read_text(path: &Path) -> Result<String> {

@@ -29,9 +29,7 @@ pub fn run(args: Args) -> Outcome {
     let mut signals = Signals::catch()?;
     let hangups = signals.catch_hangups()?;
     let file = signals.exit_during(|| NodeFile::read(&args.config))?;
-    let (mut config, settings) = signals.exit_during(|| Settings::read(&file))?;
-    let own_key_file = file.spare_key_file.as_ref().unwrap_or(&file.key_file);
-    config.terms_dir = Some(own_key_file.with_added_extension("terms"));
+    let (config, settings) = signals.exit_during(|| Settings::read(&file))?;
     let (cluster, no_root) = (config.cluster.id(), NoRootNote::shared_by(&file.key_file));
     let is_new_cluster = no_root.holds_for(&config.cluster) && config.start_cut.is_none();
     file.log.around(|log| {

@@ -21,10 +21,10 @@ use kestrel_link::rate_limiter::RateLimiter;
 use kestrel_link::time::{Time, ms};
 use kestrel_link::wire::greeting::Greeting;
 use kestrel_link::wire::packet::PairKey;
-use kestrel_shred::PublicKey;
+use kestrel_shred::{PublicKey, SecretKey};
 
 use crate::leases::Leases;
-use crate::secrets::Secrets;
+use crate::secrets::{Secrets, pair_key};
 use kestrel_link::io::outputs::Outputs;
 
 /// A cookie is good in the period in which it was made, and in the next.
@@ -98,8 +98,8 @@ struct Budget {
 #[derive(Default)]
 pub(crate) struct Admission {
     /// The pair keys of the listed followers, which therefore need nothing from the budget that
-    /// strangers can use up.
-    listed: BTreeMap<PublicKey, PairKey>,
+    /// strangers can use up. They are by the follower's key and this node's.
+    listed: BTreeMap<(PublicKey, PublicKey), PairKey>,
     /// By [`Standing`].
     budgets: [Budget; 3],
     signature_checks: RateLimiter,
@@ -111,7 +111,9 @@ pub(crate) struct Admission {
 
 impl Admission {
     pub(crate) fn expect(&mut self, env: &Env, secrets: &Secrets, listed: &[PublicKey]) {
-        self.listed = listed.iter().map(|&key| (key, secrets.pair_key(env, key))).collect();
+        let pairs = listed.iter().flat_map(|&key| secrets.keys().map(move |own| (key, own)));
+        self.listed =
+            pairs.map(|(key, own)| ((key, own.public()), pair_key(env, own, key))).collect();
     }
 
     /// Answers with a cookie, unless the sender would be refused anyway.
@@ -130,8 +132,9 @@ impl Admission {
         if !self.budgets[standing as usize].cookies.admit(env.now, cost, COOKIES_BURST) {
             return Err(DropReason::GuestRefused);
         }
-        let cookie = cookie(secrets, (from, standing), &hello, env.now);
-        out.greet(env, from, hello.answer(secrets.key.public(), cookie));
+        let own = secrets.key_for(hello.tag).public();
+        let cookie = cookie(secrets, (from, standing, own), &hello, env.now);
+        out.greet(env, from, hello.answer(own, cookie));
         Ok(())
     }
 
@@ -184,22 +187,27 @@ impl Admission {
         join: Greeting,
     ) -> Result<(), DropReason> {
         let Greeting { key, path, serial, .. } = join;
-        let is_its_cookie = |&standing: &Standing| {
-            let made_at = |time| cookie(secrets, (from, standing), &join, time);
+        let is_its_cookie = |&(standing, own): &(Standing, &SecretKey)| {
+            let made_at = |time| cookie(secrets, (from, standing, own.public()), &join, time);
             [env.now, env.now - COOKIE_PERIOD].map(made_at).contains(&join.cookie)
         };
-        let standing =
-            Standing::ALL.into_iter().find(is_its_cookie).ok_or(DropReason::Unauthenticated)?;
+        let mut answers = secrets.keys().flat_map(|own| Standing::ALL.map(|it| (it, own)));
+        let (standing, own) = answers.find(is_its_cookie).ok_or(DropReason::Unauthenticated)?;
         let is_validator = env.cluster.hears_key(&key, env.now);
         if !is_validator && !leases.may_follow(&key) {
             return Err(DropReason::GuestRefused);
         }
         let paths = out.guests().with_key(key);
-        let pair_key = match paths.first().map(|it| &it.pair_key).or(self.listed.get(&key)) {
-            Some(pair_key) => pair_key.clone(),
-            None => self.agree(env, secrets, standing, key).ok_or(DropReason::GuestRefused)?,
+        let pair_key = match paths.first() {
+            Some(known) => known.pair_key.clone(),
+            None => self.agree(env, &secrets.key, standing, key)?,
         };
-        let path_keys = PathKeys::new(&pair_key, &key, &secrets.key.public(), path);
+        // A guest keeps the pair key of this node's first key, which its other paths may need.
+        let of_path = match own.public() == secrets.key.public() {
+            true => pair_key.clone(),
+            false => self.agree(env, own, standing, key)?,
+        };
+        let path_keys = PathKeys::new(&of_path, &key, &own.public(), path);
         let is_bound = path_keys.is_bound(&join, from);
         if !is_bound && join.tag != path_keys.join(key, &join).tag {
             return Err(DropReason::Unauthenticated);
@@ -214,7 +222,7 @@ impl Admission {
         if is_validator {
             self.serials.entry(key).or_default().add(serial);
         }
-        let precedence = match (self.listed.contains_key(&key), is_validator) {
+        let precedence = match (self.listed.contains_key(&(key, own.public())), is_validator) {
             (true, _) => Precedence::Listed,
             (false, true) => Precedence::Validator,
             (false, false) => Precedence::Stranger,
@@ -228,12 +236,16 @@ impl Admission {
     fn agree(
         &mut self,
         env: &Env,
-        secrets: &Secrets,
+        own: &SecretKey,
         standing: Standing,
         key: PublicKey,
-    ) -> Option<PairKey> {
+    ) -> Result<PairKey, DropReason> {
+        if let Some(listed) = self.listed.get(&(key, own.public())) {
+            return Ok(listed.clone());
+        }
         let budget = &mut self.budgets[standing as usize].agreements;
-        budget.admit(env.now, AGREEMENT_COST, AGREEMENT_BURST).then(|| secrets.pair_key(env, key))
+        let is_admitted = budget.admit(env.now, AGREEMENT_COST, AGREEMENT_BURST);
+        is_admitted.then(|| pair_key(env, own, key)).ok_or(DropReason::GuestRefused)
     }
 
     pub(crate) fn sweep(&mut self, env: &Env) {
@@ -245,11 +257,11 @@ impl Admission {
 /// It covers the challenge, so that nobody can get one for a `Hello` before that has been sent.
 fn cookie(
     secrets: &Secrets,
-    sender: (SocketAddr, Standing),
+    ends: (SocketAddr, Standing, PublicKey),
     greeting: &Greeting,
     now: Time,
 ) -> u64 {
     let Greeting { key, path, serial, challenge, .. } = greeting;
     let period = now.0 / COOKIE_PERIOD.as_nanos() as u64;
-    secrets.mac(("cookie", sender, key, path, serial, challenge, period))
+    secrets.mac(("cookie", ends, key, path, serial, challenge, period))
 }

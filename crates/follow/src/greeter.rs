@@ -22,7 +22,7 @@ use kestrel_link::wire::greeting::Greeting;
 use kestrel_shred::PublicKey;
 
 use crate::leases::GUEST_LEASE;
-use crate::secrets::Secrets;
+use crate::secrets::{Secrets, hint, pair_key};
 use kestrel_link::io::outputs::Outputs;
 
 /// How long a `Hello` waits for cookies.
@@ -111,7 +111,8 @@ impl Greeter {
         let hello = Greeting::hello(env.cluster.id(), &own.key, to.path, serial, challenge);
         let tagged =
             to.expected.map(|key| out.authenticator().tag_hello(&env.cluster, env.now, key, hello));
-        out.greet(env, to.address, tagged.unwrap_or(hello));
+        let hinted = Greeting { tag: to.expected.map_or(0, hint), ..hello };
+        out.greet(env, to.address, tagged.filter(|it| it.tag != 0).unwrap_or(hinted));
         let hello = Hello {
             at: env.now,
             to,
@@ -142,7 +143,7 @@ impl Greeter {
             hello.unexpected_cookies += 1;
         }
         let known = out.guests().with_key(key).pop();
-        let pair_key = known.map_or_else(|| own.pair_key(env, key), |it| it.pair_key.clone());
+        let pair_key = known.map_or_else(|| pair_key(env, &own.key, key), |it| it.pair_key.clone());
         let path_keys = PathKeys::new(&pair_key, &own.key.public(), &key, path);
         let join = path_keys.join(own.key.public(), &Greeting { path, serial, ..cookie });
         let join = if hello.allows_nat { join } else { Greeting { tag: 0, ..join } };

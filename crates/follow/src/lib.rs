@@ -107,6 +107,7 @@ impl Follow {
     pub fn new(identity: &Identity) -> Self {
         let secrets = Secrets {
             key: identity.keys.transport_key.clone(),
+            second_key: None,
             mac_key: identity.secret("kestrel turbine v4 greetings"),
         };
         let (admission, leases, upstreams, greeter, trust, stand_ins) = Default::default();
@@ -120,6 +121,11 @@ impl Follow {
             stand_ins,
             told: VecDeque::new(),
         }
+    }
+
+    /// Answers under `key` the followers that expect another than the first.
+    pub fn answer_also_as(&mut self, key: kestrel_shred::SecretKey) {
+        self.secrets.second_key = Some(key);
     }
 
     pub fn set_policy(&mut self, env: &Env, policy: FeedPolicy) {

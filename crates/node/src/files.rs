@@ -45,6 +45,19 @@ pub enum FileProblem {
     Syntax(#[from] Box<toml::de::Error>),
     #[error(transparent)]
     Cluster(#[from] BadCluster),
+    #[error("this is not TOML; it is not quoted, since it may be a key or a token")]
+    NotToml,
+}
+
+impl FileProblem {
+    /// The problem of a `text` that has given this `error`. It quotes the text only if some line of that sets a value.
+    pub fn of_toml(text: &str, error: toml::de::Error) -> Self {
+        let sets_value = |line| DeTable::parse(line).is_ok_and(|it| !it.get_ref().is_empty());
+        match text.lines().any(|line| line.contains(" = ") || sets_value(line)) {
+            true => Self::Syntax(error.into()),
+            false => Self::NotToml,
+        }
+    }
 }
 
 fn with_file<T>(
@@ -148,7 +161,7 @@ pub fn read_validator_file(path: &Path) -> Result<Cluster, FileError> {
 pub fn parse_validator_file(path: &Path) -> Result<ValidatorFile, FileError> {
     with_file(path, || {
         let text = String::from_utf8(fs::read(path)?).or(Err(FileProblem::NotUtf8))?;
-        let mut table = DeTable::parse(&text).map_err(Box::new)?;
+        let mut table = DeTable::parse(&text).map_err(|it| FileProblem::of_toml(&text, it))?;
         resolve_host_names(table.get_mut())?;
         ValidatorFile::deserialize(Deserializer::from(table)).map_err(|mut error| {
             error.set_input(Some(&text));

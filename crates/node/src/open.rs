@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use kestrel_protocol::{
-    BadCluster, EpochSpec, FeedPolicy, Identity, Protocol, Time, TreeCompute, Uncached, WallOffset,
+    BadCluster, EpochSpec, FeedPolicy, Identity, Protocol, Term, Time, TreeCompute, Uncached,
+    WallOffset,
 };
 use kestrel_shred::{BlockRef, ClusterId, PublicKey, Slot};
 use kestrel_store::{Reader, Store};
@@ -48,20 +49,28 @@ pub(crate) fn open(
     let (now, wall) = read_clock();
     let cluster = Arc::new(config.cluster.clone().with_wall_offset(wall));
     let host = HostKeys::new(config, key);
+    if host.spare_key().is_some_and(|it| [key, config.key.public()].contains(&it)) {
+        return Err(StartError::SpareKeyInUse);
+    }
     let identity = Identity { keys: host.first(), seed };
+    let logged = (recovered.instructions.term, recovered.instructions.term_has_record);
     let stored_fill = recovered.instructions.fill_from;
     let mut protocol = Protocol::new(cluster, identity, recovered, compute, now)?;
     if !store.is_new() {
         protocol.note_earlier_process();
     }
-    let is_taken = |it| protocol.me().is_some() || [key, config.key.public()].contains(&it);
-    if host.spare_key().is_some_and(is_taken) {
-        return Err(StartError::SpareKeyInUse);
+    if host.spare_key().is_some() {
+        protocol.be_spare_of(host.validator.clone());
     }
-    let tenure = Tenure::open(config, host, protocol.term(), now);
+    let tenure = Tenure::open(config, host, logged.0.zip(Some(logged.1)), now);
     protocol.change_keys(now, tenure.keys());
-    if let Some(term) = tenure.term().filter(|&it| Some(it) != protocol.term()) {
-        protocol.record_term(term);
+    // A new process needs a floor anyway, and a new data folder is how one that is too high is removed.
+    let recalled = tenure.term().map(|it| Term { floor: Slot(0), ..it });
+    if let Some(term) = logged.0.filter(|&it| tenure.knows(it)).or(recalled) {
+        let has_record = logged.1 || tenure.is_saved();
+        if (Some(term), has_record) != logged {
+            protocol.record_term(term, has_record);
+        }
     }
 
     store.keep_reserve(protocol.cluster().largest_block_bytes());

@@ -166,6 +166,8 @@ pub(crate) struct Signing {
     pub(crate) tenure: Tenure,
     /// Why nothing more is signed in this term.
     pub(crate) stopped_by: Option<SignerFault>,
+    /// It can be upgraded if the signer reports terms.
+    term_reports: Weak<Mailer>,
     signer: Arc<dyn Signer>,
     queue: Sender<PendingSignature>,
     report: Report,
@@ -178,6 +180,8 @@ impl Signing {
     pub(crate) fn new(config: &Config, tenure: Tenure, mailer: Mailer) -> (Self, SignerQueue) {
         let signer = config.signer();
         let report = Arc::new(mailer.for_signer());
+        let mailer = Arc::new(mailer);
+        let term_reports = Arc::downgrade(&mailer);
         if config.folder().is_ok() {
             signer.report_terms(Box::new(move |term| {
                 let (warrant, reply) = (Warrant::Signer, Reply::new().0);
@@ -188,9 +192,22 @@ impl Signing {
         let (queue, requests) = crossbeam_channel::unbounded();
         let other_end = SignerQueue { signer: signer.clone(), requests };
         (
-            Self { tenure, stopped_by: None, signer, queue, report, blocks: BTreeMap::new() },
+            Self {
+                tenure,
+                stopped_by: None,
+                term_reports,
+                signer,
+                queue,
+                report,
+                blocks: BTreeMap::new(),
+            },
             other_end,
         )
+    }
+
+    /// Whether another host can take over through the signer, and so without this one's knowledge.
+    pub(crate) fn can_be_fenced(&self) -> bool {
+        self.term_reports.strong_count() > 0
     }
 
     /// Returns the signature, if the signer gives it at once. Otherwise the answer is reported later.

@@ -18,13 +18,17 @@ pub fn stamp_of(file: &File) -> io::Result<String> {
 
 /// Durably replaces `path`, all or nothing, by a new file whose `text` is made from its stamp. Since every version is
 /// a new file, an older one that is written over it does not pass either. Only one caller at a time may replace a path.
-pub fn replace_stamped(path: &Path, text: impl FnOnce(&str) -> String) -> io::Result<()> {
+///
+/// Returns the new file, which has been locked since before it had its name.
+pub fn replace_stamped(path: &Path, text: impl FnOnce(&str) -> String) -> io::Result<File> {
     let scratch = path.with_added_extension("new");
     // One that a crash has left may be in a backup.
     let _ = fs::remove_file(&scratch);
     let mut file = File::create_new(&scratch)?;
     file.write_all(text(&stamp_of(&file)?).as_bytes())?;
     file.sync_all()?;
+    file.lock()?;
     fs::rename(&scratch, path)?;
-    File::open(path.parent().filter(|it| *it != "").unwrap_or(".".as_ref()))?.sync_all()
+    File::open(path.parent().filter(|it| *it != "").unwrap_or(".".as_ref()))?.sync_all()?;
+    Ok(file)
 }

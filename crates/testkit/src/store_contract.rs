@@ -368,6 +368,7 @@ impl History {
                 holder: kestrel_shred::PublicKey([3; 32]),
                 floor: Slot(4),
             }),
+            term_has_record: true,
             starts: Vec::from_iter(start),
             fill_from,
             file_digest: Some(78),

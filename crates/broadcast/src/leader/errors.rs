@@ -100,4 +100,10 @@ pub enum SignerFault {
          or make it a spare with `spare_key_file`, and then restart this one"
     )]
     KeyInUseTwice(String),
+    #[error(
+        "this node has stopped signing, since another host has signed slot {0}; if that has taken over, \
+         this one stands by once it hears from that host or from its signer; if none has, stop the other \
+         host, and restart this one"
+    )]
+    OtherHostSigns(Slot),
 }

@@ -60,6 +60,10 @@ async fn next_slot(client: &Client, status: &NodeStatus) -> Result<Slot> {
         !status.slots_follow_consensus,
         "slots follow consensus, so no clock tells the floor: give the slot"
     );
+    // No member answers a node that stands by. A takeover raises its floor above all that has been signed.
+    if status.stands_by {
+        return Ok(status.clock.next_after(status.now));
+    }
     let began = Instant::now();
     loop {
         let (waited, peers) = (began.elapsed(), client.compare_clocks().await?);

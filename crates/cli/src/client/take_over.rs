@@ -30,8 +30,8 @@ pub struct Args {
     /// Use TLS to that node, and trust this PEM certificate.
     #[arg(long, value_name = "FILE", requires = "from_api")]
     from_ca_file: Option<PathBuf>,
-    /// Take over although no host hands over and no signer fences. You promise that every other host stands by or
-    /// stays off. If that or --floor is false, a slot can be signed twice.
+    /// Take over although no host hands over and no signer fences. You promise that every other host stays off or
+    /// goes on standing by. If that or --floor is false, a slot can be signed twice.
     #[arg(long, requires = "floor", conflicts_with_all = ["from", "from_api"])]
     force: bool,
     /// With --force: the slot after the last that any host may have signed.

@@ -291,6 +291,25 @@ async fn only_the_tokens_holder_with_the_validators_key_takes_the_signers_place(
     assert_eq!(eventually(async || signer.0.try_wait().unwrap()).await.code(), Some(1));
 }
 
+// Bug 873.
+#[tokio::test]
+async fn a_signer_waits_for_its_copy_of_a_new_token() {
+    let pair = Pair::launch().await;
+    let (net, new) = (&pair.net, "a-token-that-is-new-and-long");
+    net.write("copy", net.text("node-0/api.token"));
+    let mut command = net.command(&(pair.sign_command(0) + " --token-file copy"));
+    command.arg("--api").arg(net.target(0).address);
+    let mut signer = Signer(command.stderr(Stdio::piped()).spawn().unwrap());
+    let mut said = BufReader::new(signer.0.stderr.take().unwrap()).lines().map(Result::unwrap);
+    assert!(said.any(|line| line.starts_with("signing as")));
+    net.write("node-0/api.token", new);
+    net.hang_up(0);
+    net.logs(0, "reloaded the config").await;
+    assert!(said.any(|line| line.contains("token")));
+    net.write("copy", new);
+    assert!(said.any(|line| line.starts_with("signing as")), "the signer has ended");
+}
+
 #[tokio::test]
 async fn a_signer_that_was_replaced_unawares_does_not_throw_out_its_replacement() {
     let mut pair = Pair::launch().await;
@@ -430,5 +449,22 @@ async fn a_migrated_signer_refuses_what_its_old_record_or_its_operator_calls_sig
         let _signer = pair.start_signer(0).await;
         pair.publish(highest, 0).await.unwrap_err();
         pair.publish(highest + 1, 0).await.unwrap();
+    }
+}
+
+// Bug 823.
+#[test]
+fn a_secret_that_is_named_in_place_of_another_file_is_not_quoted() {
+    let net = Devnet::init(1, 0);
+    let secret = net.text("node-0/node.key");
+    net.edit("node-0/node.toml", "../validators.toml", "node.key");
+    for line in [
+        "node --config node-0/node.toml",
+        "node --config node-0/node.key",
+        "add-epoch --config node-0/node.toml node-0/node.key",
+        "sim --scenario node-0/node.key",
+    ] {
+        let ran = net.run(line);
+        assert!(ran.mentions("node.key") && !ran.mentions(&secret[..16]), "{line}");
     }
 }

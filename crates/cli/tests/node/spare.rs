@@ -137,11 +137,12 @@ impl Hosts {
     }
 
     /// The same, and waits until a peer has the block.
-    async fn publish(&self, host: u16, slot: u64) {
+    async fn publish(&self, host: u16, slot: u64) -> BlockRef {
         let block = self.sign(host, slot).await.unwrap();
         let peer = self.client(PEER).await.lane(self.file.lanes.lane_of(block.id.slot()));
         peer.open_slot(Slot(slot), self.key()).await.unwrap();
         patiently(peer.await_block(block.id)).await.unwrap();
+        block
     }
 
     async fn assert_refuses(&self, host: u16, slot: u64, why: &str) {
@@ -252,6 +253,18 @@ async fn a_spare_is_forced_to_take_over_from_a_host_that_is_lost() {
         hosts.at(SPARE, "take-over --force --floor 6").says(0, "in term 1, and signs from slot 6");
     }
     hosts.publish(SPARE, 6).await;
+    // Bug 947.
+    hosts.at(SPARE, "take-over --force --floor 50").says(0, "in term 1, and signs from slot 50");
+}
+
+// Bug 892.
+#[tokio::test]
+async fn a_spare_that_stands_by_takes_the_floor_of_now_although_no_peer_tells_it_the_time() {
+    let mut net = Devnet::with_followers(2, 0, 1);
+    net.edit("node-2/node.toml", "key_file =", "key_file = '../node-0/node.key'\nspare_key_file =");
+    net.start(2);
+    net.up(2).await;
+    net.at(2, "allow-signing --now").ok();
 }
 
 // Bug 702.
@@ -305,6 +318,36 @@ async fn repeating_a_takeover_leaves_the_block_that_is_being_published_alone() {
     eventually(async || hosts.net.borrow().text("record-3").starts_with("3 ").then_some(())).await;
     hosts.at(SPARE, "take-over").says(0, "in term 1");
     patiently(publisher.finish()).await.unwrap();
+}
+
+// Bug 790.
+#[tokio::test]
+async fn a_fenced_host_that_sees_its_successors_block_does_not_call_the_key_used_twice() {
+    let hosts = Hosts::launch(1, true).await;
+    hosts.kill(OLD);
+    hosts.at(SPARE, "take-over").ok();
+    let block = hosts.publish(SPARE, 3).await;
+    hosts.kill(SPARE);
+    hosts.start(OLD).await;
+    let old = hosts.client(OLD).await;
+    old.open_slot(Slot(3), hosts.key()).await.unwrap();
+    old.open_slot(Slot(4), hosts.key()).await.unwrap();
+    patiently(old.await_block(block.id)).await.unwrap();
+    let log = async || Some(hosts.net.borrow().text("node-0/log"));
+    let log = eventually(async || log().await.filter(|it| it.contains("has signed slot 3"))).await;
+    assert!(!log.contains("in use twice"), "{log}");
+}
+
+// Bug 891.
+#[tokio::test]
+async fn a_spare_whose_key_is_where_it_cannot_write_keeps_its_terms_elsewhere() {
+    let hosts = Hosts::launch(1, false).await;
+    hosts.net.borrow().write("node-3/node.key.terms", "");
+    hosts.at(SPARE, "take-over --from node-0/node.toml").says(1, "terms_dir");
+    hosts.kill(SPARE);
+    hosts.net.borrow().edit("node-3/node.toml", "data_dir =", "terms_dir = 'terms'\ndata_dir =");
+    hosts.start(SPARE).await;
+    hosts.at(SPARE, "take-over --from node-0/node.toml").ok();
 }
 
 /// Every host is asked to sign every slot, while takeovers are interrupted by kills.

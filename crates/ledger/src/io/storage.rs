@@ -23,6 +23,9 @@ pub struct Instructions {
     /// The latest takeover that the node knows of.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub term: Option<Term>,
+    /// Whether the host has a record of that term outside its data folder too, so that an absent one has been lost.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub term_has_record: bool,
 }
 
 /// The time from one takeover to the next, in which one of a validator's hosts is the validator.

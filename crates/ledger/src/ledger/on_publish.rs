@@ -27,9 +27,15 @@ impl Ledger {
     }
 
     /// Stores a term, and raises the floor to the term's. A process that has no floor still needs one.
-    pub fn record_term(&mut self, link: &Link, broadcast: &mut Broadcast, term: Term) {
+    pub fn record_term(
+        &mut self,
+        link: &Link,
+        broadcast: &mut Broadcast,
+        term: Term,
+        has_record: bool,
+    ) {
         let stored = &mut self.records.instructions;
-        stored.term = Some(term);
+        (stored.term, stored.term_has_record) = (Some(term), has_record);
         stored.signing_floor = stored.signing_floor.max(Some(term.floor));
         if broadcast.signing_floor().is_some() {
             broadcast.allow_signing_from(link, term.floor);

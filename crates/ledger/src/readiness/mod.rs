@@ -187,6 +187,7 @@ pub fn check_set_up(link: &Link, agreement: &Agreement, now: Time) -> Result<(),
         None if listed.is_some_and(|key| key != link.keys().transport_key.public()) => {
             Err(NotReady::WrongTransportKey)
         }
+        None if link.env.is_outdated_spare() => Err(NotReady::WrongTransportKey),
         None => Ok(()),
     }
 }

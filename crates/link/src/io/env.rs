@@ -42,6 +42,8 @@ pub struct Env {
     pub me: Option<ValidatorIndex>,
     /// Rises each time that another host takes this node's key over. Of two hosts, members send to that of the higher term.
     pub term: u64,
+    /// If this node is a spare, its validator's key, and the transport key with which it would take over.
+    pub spare_of: Option<(PublicKey, PublicKey)>,
     pub compute: Arc<dyn Compute>,
     /// The capacity of this node's link, as the running epoch declares it.
     pub link_rate: Rate,
@@ -75,6 +77,7 @@ impl Env {
             first_known_slot: Slot(0),
             public_key,
             term: 0,
+            spare_of: None,
             compute,
             lateness: Duration::ZERO,
             unread_since: Time::NEVER,
@@ -140,6 +143,13 @@ impl Env {
     /// Whether what is known of the block's slot rules out its signer or its length.
     pub fn rules_out(&self, info: &BlockInfo) -> bool {
         self.cluster.rules_out(info)
+    }
+
+    /// Whether this node is a spare whose validator is listed with another transport key than it holds.
+    pub fn is_outdated_spare(&self) -> bool {
+        self.spare_of.is_some_and(|(key, held)| {
+            self.cluster.index_of(&key).is_some_and(|it| *self.cluster.transport_key(it) != held)
+        })
     }
 
     /// Whether no known epoch governs the running slot, so that the node refuses every new block.

@@ -12,7 +12,7 @@ use crate::time::Time;
 /// The time by the clocks of the other members that have answered lately.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct PeersTime {
-    /// The wall time that half of their stake has reached, or this node's own if that is later.
+    /// The wall time that most of their stake has reached, or this node's own if that is later.
     pub time: Time,
     /// Their share of the other members' stake. It is 1 if those have none.
     pub heard_share: f64,
@@ -55,7 +55,7 @@ impl Survey {
         let (heard, mut later): (u128, u128) = (times.iter().map(|it| it.1).sum(), 0);
         let median = times.iter().rev().find(|(_, stake)| {
             later += stake;
-            2 * later >= heard
+            2 * later > heard
         });
         let own = env.cluster.clock().wall.to_wall(env.now);
         PeersTime {

@@ -25,7 +25,12 @@ impl<H: Host> Core<H> {
             && (is_twice || !is_own)
         {
             let slot = self.protocol.cluster().lanes().slot_of(place);
-            self.stop_signing(|| format!("another node has signed slot {slot} with it"));
+            if is_twice || !self.signing.can_be_fenced() {
+                self.stop_signing(|| format!("another node has signed slot {slot} with it"));
+            } else if self.signing.stopped_by.is_none() {
+                let fault = self.signing.stopped_by.insert(SignerFault::OtherHostSigns(slot));
+                tracing::warn!("{fault}");
+            }
         }
     }
 
@@ -39,6 +44,7 @@ impl<H: Host> Core<H> {
             (Ordering::Less, _) => {}
             (Ordering::Greater, Layers::Full(protocol)) => {
                 self.signing.tenure.give_way();
+                self.signing.stopped_by = None;
                 protocol.change_keys(self.now, self.signing.tenure.keys());
                 let (term, address) = (twin.term, twin.address);
                 tracing::warn!(term, %address, "a host of a later term answers, so this node stands by");
@@ -48,7 +54,8 @@ impl<H: Host> Core<H> {
     }
 
     fn stop_signing(&mut self, sign: impl FnOnce() -> String) {
-        if self.signing.stopped_by.is_none() && !self.host.shares_key() {
+        let is_known = matches!(self.signing.stopped_by, Some(SignerFault::KeyInUseTwice(_)));
+        if !is_known && !self.host.shares_key() {
             let fault = self.signing.stopped_by.insert(SignerFault::KeyInUseTwice(sign()));
             tracing::error!("{fault}");
         }

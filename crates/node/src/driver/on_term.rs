@@ -1,12 +1,18 @@
 //! The packet thread's part in a [takeover](crate::takeover): it has the protocol follow what the tenure decides.
 
-use kestrel_protocol::Term;
+use std::time::Duration;
+
+use kestrel_protocol::{PublishError, Term};
+use kestrel_shred::Slot;
 
 use super::core::{Core, Host};
 use super::on_mail::answer;
 use crate::client::waiters::Awaited;
 use crate::error::Error;
-use crate::takeover::{Claim, TermCommand, Warrant};
+use crate::takeover::{Claim, TakeoverError, TermCommand, Warrant};
+
+/// A handover is refused if it would keep a validator that leads now from leading for longer than this.
+const LONGEST_SILENCE: Duration = Duration::from_secs(60);
 
 impl<H: Host> Core<H> {
     pub(super) fn handle_term_command(&mut self, command: TermCommand) {
@@ -38,7 +44,7 @@ impl<H: Host> Core<H> {
     }
 
     fn hand_over(&mut self, bid: Claim) -> Result<Claim, Error> {
-        let floor = self.protocol.broadcast().first_unsigned_slot(&self.protocol);
+        let floor = self.successors_floor();
         let made_at = self.now - (self.wall_time() - bid.made_at);
         let tenure = &mut self.signing.tenure;
         let before = tenure.term();
@@ -49,10 +55,24 @@ impl<H: Host> Core<H> {
         outcome
     }
 
+    fn successors_floor(&self) -> Result<Slot, Error> {
+        let (broadcast, cluster) = (self.protocol.broadcast(), self.protocol.cluster());
+        let floor =
+            broadcast.first_unsigned_slot(&self.protocol).ok_or(PublishError::NoSigningFloor)?;
+        let is_far = !cluster.schedule().is_opened_by_client()
+            && Some(floor) > broadcast.signing_floor()
+            && floor > cluster.clock().next_after(self.now + LONGEST_SILENCE);
+        if is_far {
+            Err(TakeoverError::SignedFarAhead(Slot(floor.0 - 1)).into())
+        } else {
+            Ok(floor)
+        }
+    }
+
     fn follow_term(&mut self, term: Term) {
         let protocol = self.protocol.ledger();
         protocol.change_keys(self.now, self.signing.tenure.keys());
-        protocol.record_term(term);
+        protocol.record_term(term, self.signing.tenure.is_saved());
         self.signing.stopped_by = None;
         let Term { number, holder, .. } = term;
         if self.signing.tenure.is_validator() {

@@ -62,18 +62,25 @@ pub enum TakeoverError {
     )]
     Lapsed,
     #[error(
-        "the record of terms cannot be written to {0}; make that directory, let the node write there \
-         (Config::terms_dir), and try again"
+        "the record of terms cannot be written to {0}; make that directory and let the node write there, \
+         or name another as `terms_dir` (Config::terms_dir), and try again"
     )]
     Record(String),
     #[error(
         "the spare cannot write its record of terms, as its log says; make the directory \
-         SPARE_KEY_FILE.terms (Config::terms_dir), let the spare write there, and try again"
+         SPARE_KEY_FILE.terms and let the spare write there, or name another as `terms_dir` \
+         (Config::terms_dir), and try again"
     )]
     SpareKeepsNoRecord,
     #[error(
+        "this node has signed slot {0}, which is far ahead of its clock, and the spare could sign nothing \
+         before that; to fail over all the same, stop this node, run `kestrel take-over --force`, and \
+         leave empty the slots that were signed too early"
+    )]
+    SignedFarAhead(Slot),
+    #[error(
         "the ticket is not for this call at this node; a bid goes to another host of the same \
-         validator, with the same `key_file`, and then back to the spare that made it"
+         validator, with the same `key_file` and release, and then back to the spare that made it"
     )]
     BadTicket,
     #[error(
@@ -105,8 +112,8 @@ pub(crate) struct HostKeys {
     spare: Option<SecretKey>,
     /// Names this process, and is never 0.
     process: u64,
-    /// The key under which the node stands by. No epoch lists it.
-    standby: SecretKey,
+    /// The key under which the node stands by. No epoch can list it, since no other process knows it.
+    standby: PublicKey,
     cluster: ClusterId,
 }
 
@@ -116,7 +123,7 @@ impl HostKeys {
             validator: NodeKeys { key, transport_key: config.key.clone() },
             spare: config.spare_key.clone(),
             process: u64::from_le_bytes(random()).max(1),
-            standby: config.spare_key.clone().unwrap_or_else(generate_key),
+            standby: generate_key().public(),
             cluster: config.cluster.id(),
         }
     }
@@ -131,7 +138,10 @@ impl HostKeys {
     }
 
     pub(crate) fn standing_by(&self) -> NodeKeys {
-        self.standby.clone().into()
+        NodeKeys {
+            key: self.standby,
+            transport_key: self.spare.clone().unwrap_or_else(generate_key),
+        }
     }
 }
 
@@ -159,7 +169,7 @@ impl Node {
     ///
     /// The node must have [its floor](crate::Transport::allow_signing_from), or it could not say what has been
     /// signed. If the ticket is lost, call again with a bid of the same spare, which will then need a floor too.
-    /// That is refused if the spare has lost its [record of terms](Config::terms_dir) meanwhile.
+    /// That is refused if the spare has lost its [record of terms](Config::terms_dir) meanwhile, or another spare has asked.
     pub async fn hand_over(&self, bid: &Ticket) -> Result<Ticket, Error> {
         let is_others = |it: &Claim| Some(it.term.holder) != self.spare_key() && !it.is_handed_over;
         let bid = self.host.read(bid).filter(is_others).ok_or(TakeoverError::BadTicket)?;
@@ -185,12 +195,14 @@ impl Node {
 
     /// Like [`Self::take_over`] with this node's own `bid`, for when no host can hand over and no signer can fence.
     ///
-    /// You promise that every other host stands by or stays off, and that the key has never signed `floor` or a later
-    /// slot. If that is false, a slot can be signed twice.
+    /// You promise that every other host stays off or goes on standing by, and that the key has never signed `floor` or a
+    /// later slot. If that is false, a slot can be signed twice.
     pub async fn force_take_over(&self, bid: &Ticket, floor: Slot) -> Result<Term, Error> {
         let claim = self.own_claim(bid)?;
         let term = Term { floor: floor.max(claim.term.floor), ..claim.term };
-        self.succeed(Claim { term, ..claim }).await
+        let term = self.succeed(Claim { term, ..claim }).await?;
+        // A call that is repeated may correct the floor.
+        self.allow_signing_from(floor).await.map(|()| term)
     }
 
     fn own_claim(&self, ticket: &Ticket) -> Result<Claim, TakeoverError> {

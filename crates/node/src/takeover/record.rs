@@ -73,22 +73,24 @@ impl Record {
         Self(dir.map(|it| it.join(format!("{}-{validator}", config.cluster.id()))))
     }
 
-    /// What a host knows as it starts, if its data folder has the term `logged`. It is in doubt unless its record is
-    /// the very file that it last wrote and has missed nothing, or there is no trace of any takeover.
-    pub(super) fn recall(&self, logged: Option<Term>) -> Memory {
+    /// What a host knows as it starts, if its data folder has the term `logged`; `None` if the record is unreadable.
+    /// It is in doubt unless its record is the very file that it last wrote and has missed nothing, or there is no trace
+    /// of any takeover. If the term never `had_record`, as after an upgrade, the data folder's word counts.
+    pub(super) fn recall(&self, logged: Option<Term>, had_record: bool) -> Option<Memory> {
         let number = |term: Option<Term>| term.map(|it| it.number);
-        match self.read() {
-            Ok(Some((kept, _))) if number(kept.term) < number(logged) => Memory::new(logged, true),
+        let kept = match self.read() {
             Ok(Some((kept, true))) => kept,
             Ok(Some((copy, false))) => {
                 Memory::new(copy.term, copy.is_in_doubt || copy.term.is_some())
             }
-            Ok(None) => Memory::new(logged, logged.is_some()),
+            Ok(None) => Memory::new(None, false),
             Err(error) => {
                 tracing::warn!(%error, path = ?self.0, "the record of terms cannot be read");
-                Memory::new(logged, true)
+                return None;
             }
-        }
+        };
+        let is_behind = number(kept.term) < number(logged);
+        Some(if is_behind { Memory::new(logged, had_record || kept.is_in_doubt) } else { kept })
     }
 
     /// The memory, and whether the file is the one that was written.
@@ -113,7 +115,7 @@ impl Record {
             if !path.exists() {
                 fs::create_dir_all(dir).and_then(|()| sync_name(dir))?;
             }
-            replace_stamped(path, |stamp| memory.to_text(stamp))
+            replace_stamped(path, |stamp| memory.to_text(stamp)).map(drop)
         };
         write().map_err(|error| TakeoverError::Record(format!("{}: {error}", dir.display())))
     }

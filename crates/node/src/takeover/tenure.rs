@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use kestrel_protocol::{NodeKeys, PublishError, Term, Time};
+use kestrel_protocol::{NodeKeys, Term, Time};
 use kestrel_shred::Slot;
 
 use super::record::{Memory, Record};
@@ -36,16 +36,28 @@ pub(crate) struct Tenure {
 }
 
 impl Tenure {
-    /// `logged` is the term in the data folder.
-    pub(crate) fn open(config: &Config, host: HostKeys, logged: Option<Term>, now: Time) -> Self {
+    /// `logged` is the term in the data folder, and whether the record had that too.
+    pub(crate) fn open(
+        config: &Config,
+        host: HostKeys,
+        logged: Option<(Term, bool)>,
+        now: Time,
+    ) -> Self {
         let record = Record::of(config, host.validator.key);
-        Self {
-            host: host.into(),
-            memory: record.recall(logged),
-            record,
-            is_saved: false,
-            since: now,
+        let (logged, had_record) = logged.unzip();
+        let recalled = record.recall(logged, had_record == Some(true));
+        let memory = recalled.unwrap_or_else(|| Memory::new(logged, true));
+        let mut this = Self { host: host.into(), memory, record, is_saved: false, since: now };
+        // A record that cannot be read now may be readable at the next start, and so is left alone.
+        if recalled.is_some_and(|it| it.term.is_some()) {
+            // A failure is logged, and the data folder still has the term.
+            let _ = this.try_record();
         }
+        this
+    }
+
+    pub(crate) fn is_saved(&self) -> bool {
+        self.is_saved
     }
 
     pub(crate) fn term(&self) -> Option<Term> {
@@ -60,7 +72,7 @@ impl Tenure {
         self.term().map(|it| it.holder) == self.host.spare_key()
     }
 
-    fn knows(&self, term: Term) -> bool {
+    pub(crate) fn knows(&self, term: Term) -> bool {
         self.term().is_some_and(|it| (it.number, it.holder) == (term.number, term.holder))
     }
 
@@ -116,12 +128,16 @@ impl Tenure {
         &mut self,
         bid: Claim,
         made_at: Time,
-        floor: Option<Slot>,
+        floor: Result<Slot, Error>,
     ) -> Result<Claim, Error> {
         if bid.memory == 0 {
             return Err(TakeoverError::SpareKeepsNoRecord.into());
         }
         if !self.is_validator() {
+            // Another spare is about to be told to use force, after which the heir must not take over.
+            if self.memory.heir != 0 && self.term().is_some_and(|it| it.holder != bid.term.holder) {
+                self.remember(Memory { heir: 0, ..self.memory })?;
+            }
             // Only the memory that was handed over to can know whether the term has ended since.
             let is_owed = |it: &Term| {
                 (it.holder, self.memory.heir) == (bid.term.holder, bid.memory)
@@ -138,7 +154,7 @@ impl Tenure {
         if let Some(known) = self.term().filter(|it| bid.seen < it.number && made_at < self.since) {
             return Err(TakeoverError::Overtaken(known).into());
         }
-        let floor = floor.ok_or(PublishError::NoSigningFloor)?;
+        let floor = floor?;
         self.try_record()?;
         let term = Term { number: self.number().saturating_add(1), floor, ..bid.term };
         self.remember(Memory { term: Some(term), heir: bid.memory, ..self.memory })?;

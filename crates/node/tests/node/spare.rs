@@ -2,10 +2,10 @@
 
 use std::net::Ipv4Addr;
 
-use kestrel_node::protocol::PublishError;
+use kestrel_node::protocol::{Instructions, PublishError, Write};
 use kestrel_node::{
-    BlockRef, Config, Error, FeedPolicy, Lane, Node, ScheduleKind, SecretKey, SignerFault, Slot,
-    StartError, TakeoverError, Ticket, generate_key,
+    BlockRef, Config, Error, FeedPolicy, Lane, Node, NotReady, ScheduleKind, SecretKey,
+    SignerFault, Slot, StartError, TakeoverError, Term, Ticket, generate_key,
 };
 
 use crate::rig::*;
@@ -137,10 +137,10 @@ fn a_handover_is_finished_after_both_hosts_have_restarted_and_the_ticket_is_lost
         hosts.old.hand_over(&hosts.spare.bid().await?).await?;
         let old = hosts.restart(&hosts.old, 0).await?;
         let spare = hosts.restart(&hosts.spare, SPARE).await?;
+        spare.take_over(&old.hand_over(&spare.bid().await?).await?).await?;
         let other = start(config(&hosts.rig, SPARE + 1)).await?;
         assert_eq!(old.hand_over(&other.bid().await?).await, Err(TakeoverError::StandsBy.into()));
 
-        spare.take_over(&old.hand_over(&spare.bid().await?).await?).await?;
         assert_eq!(hosts.publish(&spare, 6).await, Err(PublishError::NoSigningFloor.into()));
         spare.allow_signing_from(Slot(0)).await?;
         assert!(is_below_floor(hosts.publish(&spare, 4).await));
@@ -218,7 +218,13 @@ fn a_takeover_that_could_not_work_is_refused_before_the_validator_is_disturbed()
         let mut other = config(&hosts.rig, SPARE + 1);
         let key: SecretKey = std::mem::replace(&mut other.key, generate_key());
         other.signer = Some(std::sync::Arc::new(key.clone()));
-        let other = start(other).await?;
+        let other = Node::start(other).unwrap();
+        other.set_last_root(None).await?;
+        // Bug 789.
+        while other.status().await?.readiness != Err(NotReady::WrongTransportKey) {
+            assert_ne!(other.status().await?.readiness, Ok(()));
+            pause().await;
+        }
         assert_eq!(other.bid().await, Err(TakeoverError::WrongKeys(key.public()).into()));
         other.shutdown().await;
         let mut other = config(&hosts.rig, SPARE + 1);
@@ -342,4 +348,188 @@ fn the_blocks_of_its_earlier_process_or_host_do_not_stop_a_node() {
         spare.await_block(second.id).await?;
         hosts.publish(spare, 5).await.map(drop)
     });
+}
+
+// Bug 890.
+#[test]
+fn a_new_data_folder_removes_a_floor_that_a_term_has_set_too_high() {
+    run(async {
+        let hosts = Hosts::start(1).await?;
+        let Hosts { old, spare, rig, .. } = &hosts;
+        old.allow_signing_from(Slot(1_000_000)).await?;
+        spare.take_over(&old.hand_over(&spare.bid().await?).await?).await?;
+        spare.shutdown().await;
+        std::fs::remove_dir_all(config(rig, SPARE).data_dir).unwrap();
+        let spare = hosts.restart(&start(config(rig, SPARE)).await?, SPARE).await?;
+        spare.allow_signing_from(Slot(1)).await?;
+        hosts.publish(&spare, 1).await.map(drop)
+    });
+}
+
+// Bug 817.
+#[test]
+fn a_follower_hears_a_host_by_whichever_of_its_two_keys_it_pins() {
+    run(async {
+        let hosts = Hosts::start(1).await?;
+        let Hosts { old, spare, rig, .. } = &hosts;
+        spare.take_over(&old.hand_over(&spare.bid().await?).await?).await?;
+        for (pinned, is_listed) in [(SPARE, false), (0, false), (SPARE, true), (0, true)] {
+            let (mut config, key) = (rig.config(SPARE + 1), rig.keys[pinned].public());
+            if is_listed {
+                let keys = vec![config.key.public()];
+                spare.set_feed_policy(FeedPolicy { keys, ..FeedPolicy::default() }).await?;
+            }
+            config.upstreams = vec![format!("{key}@{}", spare.address()).parse().unwrap()];
+            let follower = Node::start(config).unwrap();
+            while follower.status().await?.feed.fed_by.map(|it| it.0) != Some(key) {
+                pause().await;
+            }
+            follower.shutdown().await;
+        }
+        Ok(())
+    });
+}
+
+// Bug 822.
+#[test]
+fn an_entry_that_lists_a_spare_key_has_no_effect_on_the_spare() {
+    run(async {
+        let mut rig = Rig::new(3);
+        rig.file.validators[SPARE].stake = 0;
+        (rig.file.schedule, rig.file.leaders) = (ScheduleKind::Consensus, Vec::new());
+        let (old, peer) = (start(config(&rig, 0)).await?, start(config(&rig, 1)).await?);
+        let hosts = Hosts { spare: start(config(&rig, SPARE)).await?, rig, old, peer };
+        let Hosts { old, spare, .. } = &hosts;
+        while spare.status().await?.feed.fed_by.is_none() {
+            pause().await;
+        }
+        old.allow_signing_from(Slot(0)).await?;
+        spare.take_over(&old.hand_over(&spare.bid().await?).await?).await?;
+        assert!(!hosts.restart(spare, SPARE).await?.status().await?.stands_by);
+        Ok(())
+    });
+}
+
+// Bug 870.
+#[test]
+fn a_host_that_has_signed_a_slot_of_the_far_future_does_not_hand_over_to_silence() {
+    run(async {
+        let mut rig = Rig::new(2);
+        rig.keys.push(generate_key());
+        (rig.file.slot_ms, rig.file.leaders) = (400, vec![rig.keys[0].public()]);
+        let mut fast = config(&rig, 0);
+        fast.clock_offset = Some(Box::new(|| 86_400_000));
+        let old = start(fast).await?;
+        old.allow_signing_from(Slot(0)).await?;
+        while old.publish(old.status().await?.next_leader_slots[0], None, "").await.is_err() {}
+        old.shutdown().await;
+
+        let (old, spare) = (start(config(&rig, 0)).await?, Node::start(config(&rig, SPARE)));
+        old.allow_signing_from(Slot(0)).await?;
+        let refusal = old.hand_over(&spare.unwrap().bid().await?).await.unwrap_err();
+        assert!(refusal.to_string().contains("--force"), "{refusal}");
+        assert!(!old.status().await?.stands_by);
+        Ok(())
+    });
+}
+
+// Bug 735.
+#[test]
+#[should_panic(expected = "the thief has stopped the validator")]
+fn a_holder_of_only_the_transport_key_does_not_stop_the_validator() {
+    run(async {
+        let (mut rig, transport_key) = (Rig::new(2), generate_key());
+        rig.keys.push(generate_key());
+        rig.file.validators[0].transport_key = Some(transport_key.public());
+        let [mut own, mut stolen] = [0, SPARE].map(|index| config(&rig, index));
+        (own.key, stolen.key, stolen.spare_key) = (transport_key.clone(), transport_key, None);
+        own.signer = Some(std::sync::Arc::new(rig.keys[0].clone()));
+        stolen.signer = Some(std::sync::Arc::new(Keyless(rig.keys[0].public())));
+        let [own, _peer, thief] = [own, config(&rig, 1), stolen].map(|it| Node::start(it).unwrap());
+        while thief.status().await?.signer_fault.is_none() {
+            pause().await;
+        }
+        for _ in 0..2000 {
+            let fault = own.status().await?.signer_fault;
+            assert_eq!(fault, None, "the thief has stopped the validator");
+            pause().await;
+        }
+        Ok(())
+    });
+}
+
+/// Names a key that it does not have.
+struct Keyless(kestrel_node::PublicKey);
+
+impl kestrel_node::Signer for Keyless {
+    fn public_key(&self) -> kestrel_node::PublicKey {
+        self.0
+    }
+
+    fn sign(&self, _: kestrel_node::PendingSignature) {}
+}
+
+// Bug 941.
+#[test]
+fn a_start_records_a_handover_that_only_the_data_folder_has() {
+    run(async {
+        let hosts = Hosts::start(1).await?;
+        let Hosts { old, spare, rig, .. } = &hosts;
+        old.hand_over(&spare.bid().await?).await?;
+        old.shutdown().await;
+        let folder = config(rig, 0).data_dir;
+        for lost in [folder.with_added_extension("terms"), folder] {
+            std::fs::remove_dir_all(lost).unwrap();
+            let old = start(config(rig, 0)).await?;
+            assert!(old.status().await?.stands_by);
+            old.shutdown().await;
+        }
+        Ok(())
+    });
+}
+
+// Bugs 940 and 951.
+#[test]
+fn a_term_from_a_release_that_kept_no_record_counts_until_its_new_record_is_lost() {
+    run(async {
+        let hosts = Hosts::start(1).await?;
+        let Hosts { old, spare, rig, .. } = &hosts;
+        let term = Term { number: 1, holder: spare.spare_key().unwrap(), floor: Slot(0) };
+        old.shutdown().await;
+        spare.shutdown().await;
+        let folder = config(rig, SPARE).data_dir;
+        let instructions = Instructions { term: Some(term), ..Instructions::default() };
+        store(rig, SPARE, &[Write::Instructions(instructions)]);
+        let spare = start(config(rig, SPARE)).await?;
+        assert!(!spare.status().await?.stands_by);
+        std::fs::remove_dir_all(folder.with_added_extension("terms")).unwrap();
+        assert!(hosts.restart(&spare, SPARE).await?.status().await?.stands_by);
+        Ok(())
+    });
+}
+
+/// Whether a handover whose answer was lost can be completed after another spare was forced to take over.
+async fn outlives_force(asks_first: bool) -> Result<bool, Error> {
+    let hosts = Hosts::start(1).await?;
+    let (Hosts { old, spare, .. }, other) = (&hosts, start(config(&hosts.rig, SPARE + 1)).await?);
+    old.hand_over(&spare.bid().await?).await?;
+    let bid = other.bid().await?;
+    if asks_first {
+        assert_eq!(old.hand_over(&bid).await, Err(TakeoverError::StandsBy.into()));
+    }
+    other.force_take_over(&bid, Slot(1)).await?;
+    Ok(hosts.restart(old, 0).await?.hand_over(&spare.bid().await?).await.is_ok())
+}
+
+// Bug 944.
+#[test]
+fn an_interrupted_handover_lapses_once_another_spare_has_asked() {
+    run(async { outlives_force(true).await.map(|it| assert!(!it)) });
+}
+
+// Bug 893.
+#[test]
+#[should_panic(expected = "two hosts")]
+fn an_interrupted_handover_lapses_with_a_forced_takeover_of_which_neither_host_has_heard() {
+    run(async { outlives_force(false).await.map(|it| assert!(!it, "two hosts")) });
 }

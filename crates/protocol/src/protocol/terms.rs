@@ -13,10 +13,18 @@ impl Protocol {
     }
 
     /// Stores a term, and raises the floor to the term's. A process that has no floor still needs one.
-    pub fn record_term(&mut self, term: Term) {
+    /// `has_record` says whether the host has the term outside its data folder too.
+    pub fn record_term(&mut self, term: Term, has_record: bool) {
         self.link.env.term = term.number;
-        self.ledger.record_term(&self.link, &mut self.broadcast, term);
+        self.ledger.record_term(&self.link, &mut self.broadcast, term, has_record);
         self.take_outputs();
+    }
+
+    /// Makes the node a spare of the validator with these keys. Followers may then know it by that transport key too,
+    /// and it is not ready while the validator is listed with another. Call this before the feed policy is set.
+    pub fn be_spare_of(&mut self, validator: NodeKeys) {
+        self.link.env.spare_of = Some((validator.key, validator.transport_key.public()));
+        self.follow.answer_also_as(validator.transport_key);
     }
 
     /// Goes on under other keys among the members, and gives up the blocks that are not fully signed. Upstreams and

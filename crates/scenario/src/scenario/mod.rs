@@ -301,8 +301,11 @@ impl Scenario {
 
     /// Reads a scenario's text. Paths in it are relative to the working directory.
     pub fn parse(text: &str) -> Result<Self, ScenarioError> {
-        let scenario: Self =
-            toml::from_str(text).map_err(|e| ScenarioError::Invalid(e.to_string()))?;
+        let scenario: Self = toml::from_str(text).map_err(|error| {
+            // A single word may be a key or a token, and is not quoted.
+            let is_word = !text.trim().contains(char::is_whitespace);
+            ScenarioError::Invalid(if is_word { error.message().into() } else { error.to_string() })
+        })?;
         scenario.validate()?;
         Ok(scenario)
     }

@@ -237,7 +237,8 @@ fn walk(
 fn with_limits_of(instructions: &Instructions, other: &Instructions) -> Arc<Instructions> {
     let signing_floor = instructions.signing_floor.max(other.signing_floor);
     let term = other.term.into_iter().chain(instructions.term).max_by_key(|term| term.number);
-    Arc::new(Instructions { signing_floor, term, ..instructions.clone() })
+    let term_has_record = instructions.term_has_record || other.term_has_record;
+    Arc::new(Instructions { signing_floor, term, term_has_record, ..instructions.clone() })
 }
 
 /// Whether an epoch governs only slots that no held one does, or is a held one with a later end.

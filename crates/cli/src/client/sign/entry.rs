@@ -79,7 +79,7 @@ impl Entry {
         Some((entry, author))
     }
 
-    pub(super) fn first_line(&self, stamp: &str) -> String {
+    fn first_line(&self, stamp: &str) -> String {
         format!("{} {stamp}", self.highest.map_or("none".into(), |slot| slot.0.to_string()))
     }
 

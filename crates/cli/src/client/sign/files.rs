@@ -12,7 +12,7 @@ use kestrel_shred::Slot;
 
 use super::entry::{Author, Entry};
 
-/// A signer's own record is written at this length and lies in one sector, so it is written all or nothing.
+/// A record that is written in place is padded to this length, so that a higher slot does not lengthen it.
 const LINE_BYTES: usize = 80;
 
 /// How long a lock is waited for. Another signer holds the shared record's for a few syncs at a time.
@@ -37,7 +37,13 @@ impl SharedRecord {
 
     /// The caller holds the lock.
     pub(super) fn write(&self, entry: Entry) -> Result<()> {
-        replace_stamped(&self.0, |stamp| entry.to_text(stamp)).with_context(|| name(&self.0))
+        let written = match replace_stamped(&self.0, |stamp| entry.to_text(stamp)) {
+            Err(error) if is_full(&error) && self.0.exists() => {
+                File::options().write(true).open(&self.0).and_then(|file| overwrite(&file, entry))
+            }
+            replaced => replaced.map(drop),
+        };
+        written.with_context(|| name(&self.0))
     }
 }
 
@@ -77,20 +83,46 @@ impl OwnRecord {
     }
 
     pub(super) fn write(&self, highest: Option<Slot>) -> Result<()> {
+        self.check_in_place()?;
+        write_line(&self.file, highest).with_context(|| name(&self.path))
+    }
+
+    /// Like [`Self::write`], but makes a new file where it can, so that no backup of the old one passes for it.
+    pub(super) fn replace(&mut self, highest: Option<Slot>) -> Result<()> {
+        self.write(highest)?;
+        let text = |stamp: &str| Entry { highest, ..Entry::default() }.to_text(stamp);
+        match self.path.canonicalize().and_then(|path| replace_stamped(&path, text)) {
+            Ok(locked) => self.file = locked,
+            Err(_) => self.check_in_place()?,
+        }
+        Ok(())
+    }
+
+    fn check_in_place(&self) -> Result<()> {
         let id = |found: fs::Metadata| (found.dev(), found.ino());
         ensure!(
             self.path.metadata().map(id).ok() == Some(id(self.file.metadata()?)),
             "the record {} has been moved or replaced: put it back, or restart the signer",
             name(&self.path)
         );
-        write_line(&self.file, highest).with_context(|| name(&self.path))
+        Ok(())
     }
 }
 
 fn write_line(file: &File, highest: Option<Slot>) -> io::Result<()> {
-    let line = Entry { highest, ..Entry::default() }.first_line(&stamp_of(file)?);
-    file.write_all_at(format!("{line:<0$}\n", LINE_BYTES - 1).as_bytes(), 0)?;
+    overwrite(file, Entry { highest, ..Entry::default() })
+}
+
+/// A record lies in one sector, so this is all or nothing, and needs no free space.
+fn overwrite(file: &File, entry: Entry) -> io::Result<()> {
+    let text = entry.to_text(&stamp_of(file)?);
+    let len = LINE_BYTES.max(file.metadata()?.len() as usize);
+    file.write_all_at(format!("{:<1$}\n", text.trim_end(), len - 1).as_bytes(), 0)?;
     file.sync_data()
+}
+
+fn is_full(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
 }
 
 fn lock(file: &File, record: &Path) -> Result<()> {

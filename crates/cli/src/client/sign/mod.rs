@@ -79,7 +79,7 @@ pub async fn run(args: Args) -> Outcome {
     let mut life = Life { started, has_connected: false, complaint: String::new(), log };
     loop {
         let Err(error) = serve(&args, &key, &mut guard, &mut life).await;
-        let Some(status) = error.downcast_ref::<Status>().filter(|it| may_pass(it)) else {
+        let Some(status) = error.downcast_ref::<Status>().filter(|it| may_pass(it, &life)) else {
             // Printing the error would block for as long as standard error does.
             return if life.log.drain() { Err(error) } else { Ok(ExitCode::FAILURE) };
         };
@@ -93,10 +93,14 @@ pub async fn run(args: Args) -> Outcome {
 
 /// Whether connecting again may help. A signer that has been replaced must stop, or two would take
 /// turns in throwing each other out.
-fn may_pass(status: &Status) -> bool {
+fn may_pass(status: &Status, life: &Life) -> bool {
     use Code::*;
-    let is_refusal = matches!(status.code(), Unauthenticated | PermissionDenied | Unimplemented);
-    !is_refusal && !matches!(status.code(), Aborted | FailedPrecondition | InvalidArgument)
+    match status.code() {
+        // The token is read anew for each try, and the node's copy may have been changed before this one.
+        Unauthenticated | PermissionDenied => life.has_connected,
+        Unimplemented | Aborted | FailedPrecondition | InvalidArgument => false,
+        _ => true,
+    }
 }
 
 /// A signer for another cluster must get no further, or it would throw out the right one.

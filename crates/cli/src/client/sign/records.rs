@@ -160,11 +160,15 @@ impl Records {
             entry.check_host(host)?;
             let others = entry.highest.filter(|_| entry.highest > self.highest);
             entry.highest = entry.highest.max(self.highest).max(Some(slot));
-            if entry.highest > self.highest {
+            entry.has_served = true;
+            if self.is_shared() && entry.highest > self.highest {
                 self.own.write(entry.highest)?;
             }
             Ok((others, entry.highest))
         })?;
+        if !self.is_shared() && highest > self.highest {
+            self.own.replace(highest)?;
+        }
         self.highest = highest;
         Ok(others)
     }
@@ -295,6 +299,37 @@ mod tests {
         hold_briefly();
         assert_eq!(open("second").unwrap().highest(), Some(Slot(7)));
         assert!(open("first").is_err(), "a signer's own record is its alone");
+    }
+
+    fn records_of_a_new_key(dir: &Path) -> Records {
+        let (key_file, key) = (dir.join("key"), kestrel_node::generate_key().public());
+        note_new_key(&key_file, key).unwrap();
+        Records::open(&key_file, key, &dir.join("own"), ClusterId([1; 32])).unwrap()
+    }
+
+    // Bug 943.
+    #[test]
+    fn a_backup_that_is_written_over_a_signers_only_record_is_known_for_a_copy() {
+        let dir = tempfile::tempdir().unwrap();
+        let own = dir.path().join("own");
+        let mut records = Records { shared: None, ..records_of_a_new_key(dir.path()) };
+        let author = || Entry::read(&File::open(&own).unwrap(), &own).unwrap().1;
+        records.claim(Slot(1), None).unwrap();
+        let backup = fs::read(&own).unwrap();
+        records.claim(Slot(5), None).unwrap();
+        assert!(author() == Author::Signer && File::open(&own).unwrap().try_lock().is_err());
+        fs::write(&own, backup).unwrap();
+        assert!(author() == Author::Copier);
+    }
+
+    // Bug 946.
+    #[test]
+    fn a_record_on_which_the_validator_has_been_signed_for_can_fence_it() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut records = records_of_a_new_key(dir.path());
+        records.claim(Slot(1), None).unwrap();
+        let claim = kestrel_node::Term { number: 1, holder: PublicKey([1; 32]), floor: Slot(0) };
+        records.update(|entry| entry.begin_term(claim, false)).unwrap();
     }
 
     // Bug 650.
