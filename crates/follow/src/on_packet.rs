@@ -160,7 +160,7 @@ impl Follow {
             }
             Message::Decided(nonce, decided) => self.handle_decided(link, from, nonce, decided)?,
             Message::AskEpoch(nonce, ask) => self.tell_epoch(link, from, nonce, ask)?,
-            Message::EpochPart(_, part) => self.handle_epoch_part(link, from, part)?,
+            Message::EpochPart(nonce, part) => self.handle_epoch_part(link, from, nonce, part)?,
             _ => return Err(DropReason::Unsolicited),
         }
         Ok(())

@@ -13,6 +13,7 @@ use kestrel_link::wire::trust::{
 use kestrel_shred::{BlockRef, Lane, Slot};
 
 use crate::trust::Tips;
+use crate::trust::epochs::is_news;
 use crate::{Follow, Told};
 
 /// This many parts of an epoch take as much of a follower's budget as one probe.
@@ -82,7 +83,7 @@ impl Follow {
         Ok(())
     }
 
-    /// Sends a follower the parts of an epoch that it has asked for.
+    /// Sends a follower the parts of epochs that it has asked for.
     pub(super) fn tell_epoch(
         &mut self,
         link: &mut Link,
@@ -90,15 +91,19 @@ impl Follow {
         nonce: Nonce,
         ask: AskEpoch,
     ) -> Result<(), DropReason> {
-        let epoch = link.env.cluster.epoch_of_slot(ask.first_slot).clone();
-        let numbers = ask.parts().filter(|_| epoch.spec().first_slot == ask.first_slot);
-        for (sent, number) in numbers.enumerate() {
+        let cluster = link.env.cluster.clone();
+        let ended = cluster.epochs().partition_point(|it| it.spec().last_slot < ask.first_slot);
+        let part = |mut number| {
+            cluster.epochs()[ended..].iter().take(u32::BITS as usize).find_map(|epoch| {
+                let part = EpochPart::of(epoch.spec(), epoch.short_digest(), number);
+                number = number.saturating_sub(EpochPart::count_in(epoch.spec()));
+                part
+            })
+        };
+        for (sent, part) in ask.parts().map_while(part).enumerate() {
             if sent % PARTS_PER_PROBE == 0 {
                 self.admit_follower(link, to)?;
             }
-            let Some(part) = EpochPart::of(epoch.spec(), epoch.short_digest(), number) else {
-                break;
-            };
             link.out.send_message(&link.env, to, &Message::EpochPart(nonce, part));
         }
         Ok(())
@@ -126,7 +131,7 @@ impl Follow {
             }
         };
         self.trust.answered(from, nonce)?;
-        self.take_next_epoch(link, from, &decided.epochs);
+        self.take_epochs(link, from, &decided.epochs)?;
         // A tip is given out once, and none before it, since upstreams hear of a root at different times.
         tips.retain(|(lane, tip)| self.trust.taken.get(lane).is_none_or(|&it| *tip > Some(it)));
         self.told.push_back(Told::Root(tips, age.map(|age| nonce.time() - age)));
@@ -137,10 +142,11 @@ impl Follow {
         &mut self,
         link: &Link,
         from: ValidatorIndex,
+        nonce: Nonce,
         part: EpochPart,
     ) -> Result<(), DropReason> {
         let digest = part.digest;
-        if let Some(spec) = self.trust.add_part(link.env.now, from, part)? {
+        if let Some(spec) = self.trust.epochs_from(from)?.add_part(&link.env, nonce, part)? {
             // The upstream may have lost its disk between two parts, and been given its list in another order.
             let trial = link.env.cluster.with_epoch(spec.clone());
             if trial.is_ok_and(|it| it.epoch_of_slot(spec.first_slot).short_digest() != digest) {
@@ -151,21 +157,24 @@ impl Follow {
         Ok(())
     }
 
-    /// Extends or fetches the first of an upstream's epochs that goes beyond this node's.
-    fn take_next_epoch(&mut self, link: &mut Link, from: ValidatorIndex, names: &[EpochName]) {
-        let cluster = link.env.cluster.clone();
-        let is_news = |name: &&EpochName| {
-            name.first_slot >= cluster.kept_from() && !cluster.governs_slot(name.last_slot)
-        };
-        let Some(&name) = names.iter().find(is_news) else { return };
-        let own = cluster.epoch_of_slot(name.first_slot);
-        if (own.spec().first_slot, own.short_digest()) == (name.first_slot, name.digest) {
-            self.told.push_back(Told::Epoch(EpochSpec {
-                last_slot: name.last_slot,
-                ..own.spec().clone()
-            }));
-        } else {
-            self.trust.fetch(&link.env, &mut link.out, from, name);
+    /// Extends or fetches those of an upstream's epochs that go beyond this node's.
+    fn take_epochs(
+        &mut self,
+        Link { env, out, .. }: &mut Link,
+        from: ValidatorIndex,
+        names: &[EpochName],
+    ) -> Result<(), DropReason> {
+        let mut lacking = Vec::new();
+        for name in names.iter().filter(|it| is_news(&env.cluster, it.first_slot, it.last_slot)) {
+            let own = env.cluster.epoch_of_slot(name.first_slot);
+            if (own.spec().first_slot, own.short_digest()) == (name.first_slot, name.digest) {
+                let extended = EpochSpec { last_slot: name.last_slot, ..own.spec().clone() };
+                self.told.push_back(Told::Epoch(extended));
+            } else {
+                lacking.push(name.first_slot);
+            }
         }
+        self.trust.epochs_from(from)?.ask(env, out, from, names, lacking);
+        Ok(())
     }
 }

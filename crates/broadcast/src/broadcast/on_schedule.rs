@@ -71,6 +71,9 @@ impl Broadcast {
         if first <= last {
             self.release_unopened(link, first..=last);
         }
+        for (from, shred) in self.evidence.ungoverned.release(slots) {
+            self.handle_untaken(link, from, &shred);
+        }
     }
 
     /// Says that consensus has got as far as `slot`, so that this node may soon have to lead.

@@ -7,6 +7,7 @@
 pub mod halves;
 pub mod ration;
 pub mod spread;
+mod ungoverned;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -17,6 +18,7 @@ use kestrel_shred::{Shred, Slot};
 
 use self::halves::Halves;
 use self::spread::Completed;
+use self::ungoverned::Ungoverned;
 
 /// A proof is *old* once its slot has not been live for this long. A leader can make proofs against
 /// all its past slots at once, so old proofs must be rationed, as must those of slots that may be gaps in
@@ -28,6 +30,7 @@ pub(crate) const RECENT_FOR: Duration = ms(15_000);
 
 #[derive(Default)]
 pub(crate) struct Evidence {
+    pub(crate) ungoverned: Ungoverned,
     pub(crate) halves: Halves,
     pub(crate) completed: Completed,
     /// A verified last shred that a peer has shown, for each recent slot that is no gap.

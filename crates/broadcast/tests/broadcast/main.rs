@@ -1,6 +1,7 @@
 //! Tests of the broadcast, with no ledger above it.
 
 mod duty;
+mod epochs;
 mod evidence;
 mod formats;
 mod led_slots;

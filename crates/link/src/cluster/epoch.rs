@@ -266,6 +266,11 @@ impl Epoch {
         !self.leaders.is_empty()
     }
 
+    /// Whether it has enough leaders for `lane` to have one.
+    pub(super) fn leads(&self, lane: Lane) -> bool {
+        usize::from(lane.0) < if self.has_list() { self.leaders.len() } else { self.staked_count }
+    }
+
     /// The leader of `lane` in `slot`; `None` if the epoch has too few leaders for that lane.
     pub(super) fn leader(
         &self,

@@ -38,6 +38,11 @@ pub const MAX_WAITING_EPOCHS: usize = 64;
 /// A node keeps the epoch of its root, all later ones, and at least this many before.
 pub const KEPT_EPOCHS: usize = 64;
 
+/// The epochs that are kept only for a lane that lags have at most this many members in all, which take about 25 MB.
+/// An epoch counts as at least `LEAST_MEMBERS`, so they are at most 4,096.
+const MEMBERS_KEPT_FOR_LANES: usize = 1 << 17;
+const LEAST_MEMBERS: usize = 32;
+
 /// The largest block that any cluster may allow.
 pub const MAX_BLOCK_BYTES: usize = 32 << 20;
 
@@ -49,7 +54,7 @@ pub const MAX_VALIDATORS: usize = 1 << 16;
 
 /// How long packets are still accepted from a validator that has left, so that its last blocks can
 /// be finished.
-const REMOVED_VALIDATOR_GRACE: std::time::Duration = ms(60_000);
+pub(crate) const REMOVED_VALIDATOR_GRACE: std::time::Duration = ms(60_000);
 
 /// Why a validator file or an epoch cannot be used.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -282,14 +287,30 @@ impl Cluster {
 
     /// The first slot of the oldest epoch that a node with this `root` still needs (D9).
     pub fn needed_from(&self, root: Slot, now: Time) -> Slot {
-        // Another lane may have stopped in a slot that stays live for ever.
+        // A lane may have stopped in a slot that stays live for ever.
         let lanes = self.schedule.lanes();
         let mut live = self.schedule.live_slots(now).into_iter();
-        let oldest_live = live.rfind(|&it| lanes.lane_of(it) == lanes.lane_of(root));
+        let oldest_live =
+            live.rfind(|&it| lanes.is_one() || self.schedule.live(it).end < Time::NEVER);
         let [root, oldest_live] = [root, oldest_live.unwrap_or(root)].map(|it| lanes.slot_of(it));
         let place =
             self.position_of(root).saturating_sub(KEPT_EPOCHS).min(self.position_of(oldest_live));
-        self.epochs[place].spec().first_slot
+        self.epochs[place - self.needed_by_lanes(place)].spec().first_slot
+    }
+
+    /// How many of the epochs before position `end` are kept for the lanes that lag. On the clock none can.
+    fn needed_by_lanes(&self, end: usize) -> usize {
+        let positions = self.schedule.progress().filter_map(|(lane, reached)| {
+            let ahead = self.epochs.partition_point(|it| Some(it.spec().last_slot) <= reached);
+            let may_go_on = self.epochs[ahead..].iter().any(|it| it.leads(lane));
+            may_go_on.then(|| self.position_of(reached.unwrap_or_default()))
+        });
+        let mut members = 0;
+        let fits = |epoch: &&Arc<Epoch>| {
+            members += epoch.members().len().max(epoch.spec().leaders.len()).max(LEAST_MEMBERS);
+            members <= MEMBERS_KEPT_FOR_LANES
+        };
+        self.epochs[positions.fold(end, usize::min)..end].iter().rev().take_while(fits).count()
     }
 
     /// The validators that no kept epoch lists, and that are no longer heard.
@@ -638,8 +659,7 @@ impl Cluster {
     /// left.
     pub fn hears(&self, validator: ValidatorIndex, now: Time) -> bool {
         let left_at = self.directory.holder(validator).left_at;
-        let left_at = left_at.map(|slot| self.schedule.lanes().first_place(slot));
-        left_at.is_none_or(|slot| now < self.schedule.start(slot) + REMOVED_VALIDATOR_GRACE)
+        left_at.is_none_or(|slot| now < self.schedule.moved_on_to(slot) + REMOVED_VALIDATOR_GRACE)
     }
 }
 

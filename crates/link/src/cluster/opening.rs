@@ -24,16 +24,25 @@ pub enum OpenError {
     OtherSigner { slot: Slot, signer: PublicKey },
     #[error("{leader} already leads lane {lane} of this slot, and a validator may lead only one")]
     TwoLanes { leader: PublicKey, lane: Lane },
+    #[error(
+        "this lane lags so far that the node has forgotten the slot's epoch; go on from slot {kept_from} or later"
+    )]
+    Forgotten { kept_from: Slot },
 }
 
 impl Cluster {
-    /// Fails unless `slot` may be opened under `leader`, or its epoch has been forgotten.
+    /// Fails unless `slot` may be opened under `leader`, or its epoch has been forgotten since its lane reached it.
     pub fn check_opening(&self, slot: Slot, leader: PublicKey) -> Result<(), OpenError> {
         let known = self.signer(slot).copied();
         if !self.schedule().is_opened_by_client() {
             return Err(OpenError::FixedClock);
         } else if self.has_forgotten(slot) {
-            return Ok(());
+            let lanes = self.schedule().lanes();
+            let is_repeat =
+                Some(lanes.slot_of(slot)) <= self.schedule().latest_in(lanes.lane_of(slot));
+            return is_repeat
+                .then_some(())
+                .ok_or(OpenError::Forgotten { kept_from: self.kept_from() });
         } else if slot == Slot(u64::MAX) || !self.governs(slot) {
             return Err(OpenError::NoEpoch(slot));
         } else if self.staked_index(slot, &leader).is_none() {

@@ -178,6 +178,27 @@ impl Schedule {
         }
     }
 
+    /// The latest true slot of `lane` that the client has opened, or has named a root in.
+    pub(crate) fn latest_in(&self, lane: Lane) -> Option<Slot> {
+        self.openings.as_ref()?[self.only.unwrap_or(lane)].latest()
+    }
+
+    /// How far each lane has got, in true slots: to its durable root or, at a node without roots, to its latest opening.
+    pub(crate) fn progress(&self) -> impl Iterator<Item = (Lane, Option<Slot>)> {
+        let lanes = || self.openings.iter().flat_map(|all| all.values());
+        let has_roots = lanes().any(|it| it.root().is_some());
+        self.lanes
+            .iter()
+            .zip(lanes().map(move |it| if has_roots { it.root() } else { it.latest() }))
+    }
+
+    /// Since when the true slots before `slot` are over: some lane has reached it, and none has opened an earlier one.
+    pub(crate) fn moved_on_to(&self, slot: Slot) -> Time {
+        let Some(lanes) = &self.openings else { return self.clock.start(slot) };
+        let reached = lanes.values().map(|it| it.reached_at(slot)).fold(Time::NEVER, Time::min);
+        lanes.values().filter_map(|it| it.lagged_at(slot)).fold(reached, Time::max)
+    }
+
     /// The latest slot of which an honest node can have a block by `now`. Only a clock limits that.
     pub fn latest_possible(&self, now: Time) -> Option<Slot> {
         match &self.openings {

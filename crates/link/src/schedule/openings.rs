@@ -9,19 +9,22 @@
 //! however long it lasts, since its leader may open it much later than this node did, or may wait
 //! out a halt in it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use kestrel_shred::{Lanes, PublicKey, Slot};
 
-use crate::time::{LIVE_AFTER_END, Time};
+use crate::cluster::REMOVED_VALIDATOR_GRACE;
+use crate::time::{LIVE_AFTER_END, Time, ms};
 
 /// If their leaders are known ahead, the slots within this distance of an opened slot or of the
 /// root are live without being opened.
 const NEARBY_SLOTS: u64 = 16;
 /// The most slots that are remembered: over two minutes' worth at 100 slots a second. Lanes share them.
 const REMEMBERED_SLOTS: usize = 16_384;
+/// Of the slots before those, it is remembered to within this long when they were opened.
+const COARSE_TIME: Duration = ms(1000);
 
 /// When one slot was at this node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,6 +63,9 @@ pub struct Openings {
     slots: BTreeMap<Slot, Opened>,
     /// Those of them that were still live when a slot was last passed.
     recent: BTreeSet<Slot>,
+    /// The last slot of each run of forgotten ones, and when the run's first was opened. They go back just over
+    /// [`REMOVED_VALIDATOR_GRACE`].
+    forgotten: VecDeque<(Slot, Time)>,
     /// The slot of the durable root.
     root: Option<Slot>,
     /// The slot of the latest root that the client has named and that is not durable yet.
@@ -83,13 +89,38 @@ impl Openings {
         self.pass(now, slot);
         // Room is made first, so that even the lowest slot is remembered while its opening takes effect.
         if self.slots.len() == self.capacity
-            && let Some((lowest, _)) = self.slots.pop_first()
+            && let Some((lowest, Opened { times, .. })) = self.slots.pop_first()
         {
-            self.recent.remove(&lowest);
+            self.forget(now, lowest, times.opened);
         }
         self.recent.insert(slot);
         self.slots.insert(slot, Opened { times, leader, has_block_begun: false });
         true
+    }
+
+    fn forget(&mut self, now: Time, slot: Slot, opened: Time) {
+        self.recent.remove(&slot);
+        match self.forgotten.back_mut() {
+            Some((last, at)) if slot <= *last || opened < *at + COARSE_TIME => {
+                *last = slot.max(*last)
+            }
+            _ => self.forgotten.push_back((slot, opened)),
+        }
+        while self.forgotten.get(1).is_some_and(|&(_, at)| now >= at + REMOVED_VALIDATOR_GRACE) {
+            self.forgotten.pop_front();
+        }
+    }
+
+    /// When `slot` or a later one was first opened, even if that opening has been forgotten.
+    pub(super) fn reached_at(&self, slot: Slot) -> Time {
+        let run = self.forgotten.get(self.forgotten.partition_point(|&(last, _)| last < slot));
+        run.map_or(Time::NEVER, |&(_, at)| at).min(self.times(slot).start)
+    }
+
+    /// When the last slot before `slot` was opened, unless the root has reached that.
+    pub(super) fn lagged_at(&self, slot: Slot) -> Option<Time> {
+        let (&last, opened) = self.slots.range(..slot).next_back()?;
+        (!self.is_rooted(last)).then_some(opened.times.opened)
     }
 
     /// Notes the slots of the durable root, and of the latest root that is still awaited.
@@ -147,6 +178,10 @@ impl Openings {
     /// come just after its call to root it.
     pub(super) fn may_yet_open(&self, slot: Slot) -> bool {
         slot.0.saturating_add(NEARBY_SLOTS) >= self.root.unwrap_or_default().0
+    }
+
+    pub(super) fn root(&self) -> Option<Slot> {
+        self.root
     }
 
     pub(super) fn is_rooted(&self, slot: Slot) -> bool {

@@ -52,10 +52,10 @@ pub struct EpochName {
     pub digest: u64,
 }
 
-/// Asks for up to 32 parts of an epoch.
+/// Asks for up to 32 parts of an epoch. The numbers beyond its last part count on through the epochs after it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct AskEpoch {
-    /// The epoch's first slot.
+    /// The epoch is the first that has not ended before this slot.
     pub first_slot: Slot,
     /// The number of the part that the lowest bit of `wanted` stands for.
     pub first_part: u32,
@@ -150,11 +150,17 @@ impl AskEpoch {
 }
 
 impl EpochPart {
+    /// How many parts `whole` has.
+    pub fn count_in(whole: &EpochSpec) -> u32 {
+        let validators = whole.validators.len().div_ceil(VALIDATORS_PER_PART);
+        (validators + whole.leaders.len().div_ceil(LEADERS_PER_PART)) as u32
+    }
+
     /// The part of `whole` that has this number, if there is one. The validators come first.
     pub fn of(whole: &EpochSpec, digest: u64, number: u32) -> Option<Self> {
         let mut validators = whole.validators.chunks(VALIDATORS_PER_PART);
         let mut leaders = whole.leaders.chunks(LEADERS_PER_PART);
-        let count = u32::try_from(validators.len() + leaders.len()).ok()?;
+        let count = Self::count_in(whole);
         let (validators, leaders) = match (number as usize).checked_sub(validators.len()) {
             None => (validators.nth(number as usize)?.to_vec(), Vec::new()),
             Some(place) => (Vec::new(), leaders.nth(place)?.to_vec()),

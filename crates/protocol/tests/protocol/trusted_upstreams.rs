@@ -387,3 +387,38 @@ fn a_removed_upstream_gives_no_further_root() {
     let roots = [removed, kept].map(|node| net.nodes[node].protocol.root().unwrap());
     assert_eq!(roots[..], blocks);
 }
+
+// Bug 862.
+#[test]
+fn a_follower_gets_the_epochs_that_passed_while_it_was_away_and_seldom_asks_for_a_true_gap() {
+    for schedule in SCHEDULES {
+        let (mut net, mut chain) = (with_epochs(schedule), Vec::new());
+        net.loss = 0.15;
+        let node = follower(&mut net, &[UPSTREAM]);
+        net.nodes[node].linked = false;
+        let slots = (30..100).chain([200]);
+        let epochs = Vec::from_iter(slots.map(|slot| epoch(slot, slot, slot)));
+        epochs.iter().for_each(|spec| give_validators(&mut net, spec));
+        finalize(&mut net, &mut chain, 70, VALIDATORS, 150);
+        net.nodes[node].linked = true;
+        net.run(60_000);
+        assert!(epochs.iter().all(|spec| holds(&net, node, spec)));
+        net.record();
+        net.run(60_000);
+        let is_part = |it: &Sent| matches!(message(&it.body), Some(Message::EpochPart(..)));
+        assert!(net.recorded().into_iter().filter(is_part).count() <= 6);
+    }
+}
+
+// Bug 810.
+#[test]
+fn a_follower_keeps_up_with_a_hundred_epochs_a_second_however_far_behind_the_root_is() {
+    let mut net = with_epochs(ScheduleKind::Consensus);
+    let node = follower(&mut net, &[UPSTREAM]);
+    net.run(2000);
+    for slot in 30..1000 {
+        give_validators(&mut net, &epoch(slot, slot, slot));
+        net.run(10);
+        assert!(net.nodes[node].protocol.cluster().governs(Slot(slot - 30)), "slot {slot}");
+    }
+}

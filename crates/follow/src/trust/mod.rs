@@ -3,28 +3,27 @@
 //! An answer counts only if it repeats the nonce of a request that is still open, and it counts as of that request.
 //! So an answer that is replayed counts for nothing, and one that is held up makes its root no younger.
 
+pub(crate) mod epochs;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use kestrel_link::cluster::epoch::{EpochSpec, ValidatorIndex};
+use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::env::Env;
 use kestrel_link::io::outcome::DropReason;
+use kestrel_link::io::outputs::Outputs;
 use kestrel_link::time::{Time, ms};
 use kestrel_link::wire::message::Message;
 use kestrel_link::wire::nonce::Nonce;
-use kestrel_link::wire::trust::{AskEpoch, EpochName, EpochPart};
 use kestrel_shred::{BlockRef, Lane};
 
-use kestrel_link::io::outputs::Outputs;
+use crate::trust::epochs::{EpochFetcher, REFUSAL_LIFETIME};
 
 /// How often each trusted upstream is asked. Each tier of followers hears of a root up to this much later.
 const PERIOD: Duration = ms(100);
 
 /// The most requests to one upstream whose answers are still accepted.
 const MAX_OPEN: usize = 32;
-
-/// An epoch that this node has refused is not fetched again for this long.
-const REFUSAL_LIFETIME: Duration = ms(5000);
 
 /// The last final block of each of some lanes, if it has one.
 pub type Tips = Vec<(Lane, Option<BlockRef>)>;
@@ -43,20 +42,9 @@ pub(crate) struct Trust {
 #[derive(Default)]
 struct Source {
     open: VecDeque<Nonce>,
-    fetch: Option<Fetch>,
+    epochs: EpochFetcher,
     /// The tips that have come in answer to one request, until there is one for each lane.
     cut: Option<(Nonce, BTreeMap<Lane, Option<BlockRef>>)>,
-    /// The last epoch that came whole from it, and when. Epochs with the same members have the same digest.
-    fetched: Option<(EpochName, Time)>,
-}
-
-/// An epoch on its way from one upstream, whose word on its size is trusted too.
-struct Fetch {
-    name: EpochName,
-    count: Option<u32>,
-    parts: BTreeMap<u32, EpochSpec>,
-    /// Requests go round the parts from here, so that those which are on their way are not asked for again at once.
-    next_part: u32,
 }
 
 impl Trust {
@@ -118,68 +106,12 @@ impl Trust {
             .map(|(_, all)| Tips::from_iter(all)))
     }
 
-    /// Asks for the next parts of an epoch that `from` has named, in place of any other.
-    pub(crate) fn fetch(
+    /// The epochs that are on their way from `peer`, if it is trusted.
+    pub(crate) fn epochs_from(
         &mut self,
-        env: &Env,
-        out: &mut Outputs,
-        from: ValidatorIndex,
-        name: EpochName,
-    ) {
-        let Some(source) = self.sources.get_mut(&from) else { return };
-        if source.fetched.is_some_and(|(it, at)| {
-            (it.first_slot, it.digest) == (name.first_slot, name.digest)
-                && env.now < at + REFUSAL_LIFETIME
-        }) {
-            return;
-        }
-        source
-            .fetch
-            .take_if(|it| (it.name.first_slot, it.name.digest) != (name.first_slot, name.digest));
-        let fetch = source.fetch.get_or_insert(Fetch {
-            name,
-            count: None,
-            parts: BTreeMap::new(),
-            next_part: 0,
-        });
-        let count = fetch.count.unwrap_or(u32::BITS);
-        let lacks = |number: &u32| *number < count && !fetch.parts.contains_key(number);
-        let Some(first_part) = (fetch.next_part..count).chain(0..count).find(lacks) else { return };
-        let bits = (0..u32::BITS).filter(|&bit| lacks(&first_part.saturating_add(bit)));
-        let ask = AskEpoch {
-            first_slot: name.first_slot,
-            first_part,
-            wanted: bits.map(|bit| 1 << bit).sum(),
-        };
-        fetch.next_part = first_part.saturating_add(u32::BITS);
-        let ask = Message::AskEpoch(out.nonce(env), ask);
-        out.send_message(env, from, &ask);
-    }
-
-    /// Keeps a part of the epoch that is being fetched, and returns the epoch if that was the last.
-    pub(crate) fn add_part(
-        &mut self,
-        now: Time,
-        from: ValidatorIndex,
-        part: EpochPart,
-    ) -> Result<Option<EpochSpec>, DropReason> {
-        let source = self.sources.get_mut(&from).ok_or(DropReason::Unsolicited)?;
-        let is_awaited = |it: &&mut Fetch| {
-            (it.name.first_slot, it.name.digest) == (part.spec.first_slot, part.digest)
-                && it.count.is_none_or(|count| count == part.count)
-        };
-        let fetch = source.fetch.as_mut().filter(is_awaited).ok_or(DropReason::Unsolicited)?;
-        fetch.count = Some(part.count);
-        fetch.parts.insert(part.number, part.spec);
-        let Some(fetch) = source.fetch.take_if(|it| it.parts.len() == part.count as usize) else {
-            return Ok(None);
-        };
-        source.fetched = Some((fetch.name, now));
-        Ok(fetch.parts.into_values().reduce(|mut whole, part| {
-            whole.validators.extend(part.validators);
-            whole.leaders.extend(part.leaders);
-            whole
-        }))
+        peer: ValidatorIndex,
+    ) -> Result<&mut EpochFetcher, DropReason> {
+        Ok(&mut self.sources.get_mut(&peer).ok_or(DropReason::Unsolicited)?.epochs)
     }
 
     pub(crate) fn note_refusal(&mut self, now: Time, why: impl ToString) {

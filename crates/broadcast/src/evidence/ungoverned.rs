@@ -1,0 +1,77 @@
+//! Shreds of slots that no known epoch governs, until their epoch comes (E1).
+//!
+//! Nothing says yet whose signature counts, so they are unchecked and stay in memory. When there is no room, the sender
+//! with the most loses its oldest, so a flood pushes out only itself.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+
+use kestrel_link::cluster::epoch::ValidatorIndex;
+use kestrel_shred::{Shred, SignedHeader, Slot};
+
+/// One is kept of each set. They take 8 MB, and cover 25 s of blocks at 20 MB/s.
+const MAX_SHREDS: usize = 4096;
+
+/// A slot, and a signed header. A copy with a forged signature must not stand in for the true one.
+type Key = (Slot, [u8; SignedHeader::BYTES]);
+
+#[derive(Default)]
+pub(crate) struct Ungoverned {
+    /// Each with its sender, and how many had come before it.
+    shreds: BTreeMap<Key, (ValidatorIndex, u64, Shred)>,
+    arrivals: u64,
+    by_sender: BTreeMap<ValidatorIndex, BTreeMap<u64, Key>>,
+    /// The length of each of those queues, with its sender.
+    sizes: BTreeSet<(usize, ValidatorIndex)>,
+}
+
+impl Ungoverned {
+    pub(crate) fn keep(&mut self, from: ValidatorIndex, shred: &Shred) {
+        let (header, arrival) = (shred.signed_header(), self.arrivals);
+        let key = (header.slot, header.to_signed_bytes());
+        if self.shreds.contains_key(&key) {
+            return;
+        }
+        self.shreds.insert(key, (from, arrival, shred.clone()));
+        self.arrivals += 1;
+        self.change_keys(from, |keys| keys.insert(arrival, key));
+        if self.shreds.len() > MAX_SHREDS
+            && let Some(&(_, heaviest)) = self.sizes.last()
+            && let Some((_, oldest)) = self.change_keys(heaviest, BTreeMap::pop_first)
+        {
+            self.shreds.remove(&oldest);
+        }
+    }
+
+    /// Takes out the shreds of `slots`, each with its sender.
+    pub(crate) fn release(&mut self, slots: RangeInclusive<Slot>) -> Vec<(ValidatorIndex, Shred)> {
+        let keys = (*slots.start(), [0; SignedHeader::BYTES])
+            ..=(*slots.end(), [u8::MAX; SignedHeader::BYTES]);
+        let released = Vec::from_iter(self.shreds.extract_if(keys, |_, _| true));
+        for (_, (from, arrival, _)) in &released {
+            self.change_keys(*from, |keys| keys.remove(arrival));
+        }
+        released.into_iter().map(|(_, (from, _, shred))| (from, shred)).collect()
+    }
+
+    pub(crate) fn forget_peer(&mut self, peer: ValidatorIndex) {
+        for key in self.change_keys(peer, std::mem::take).into_values() {
+            self.shreds.remove(&key);
+        }
+    }
+
+    fn change_keys<T>(
+        &mut self,
+        sender: ValidatorIndex,
+        edit: impl FnOnce(&mut BTreeMap<u64, Key>) -> T,
+    ) -> T {
+        let mut keys = self.by_sender.remove(&sender).unwrap_or_default();
+        self.sizes.remove(&(keys.len(), sender));
+        let result = edit(&mut keys);
+        if !keys.is_empty() {
+            self.sizes.insert((keys.len(), sender));
+            self.by_sender.insert(sender, keys);
+        }
+        result
+    }
+}
