@@ -22,6 +22,10 @@ pub const CHUNK_BYTES: u64 = 1 << 20;
 /// a part that has not been used up. So many peers share the downloads, and do not undo each other's.
 const ASKS_AGAIN_WITHIN: Duration = Duration::from_millis(2500);
 
+/// A peer asks at once for all that it lacks of a part, which may be a single set. So a part that nobody has read
+/// again for this long is of no more use, and must not hold its peer's place.
+const READS_ON_WITHIN: Duration = Duration::from_millis(300);
+
 /// What is kept expires, so that it cannot hide damage in the archive.
 const LIFETIME: Duration = Duration::from_secs(5);
 
@@ -76,17 +80,24 @@ struct Entry {
     since: Instant,
     /// The peer for which it was planned.
     peer: Option<ValidatorIndex>,
-    /// How many of its bytes have been read.
+    /// How many of its bytes have been read, and when the last were.
     used: u64,
+    read_at: Option<Instant>,
     /// This is locked during the download, so that there is only one however many want it.
     content: Arc<Mutex<Option<Content>>>,
 }
 
 impl Entry {
+    fn note_read(&mut self, now: Instant, bytes: u64) {
+        self.used += bytes;
+        self.read_at = (bytes > 0).then_some(now).or(self.read_at);
+    }
+
     /// Records and padding take some of a chunk, so it is never read in full. Even then a lost answer may be asked for again.
     fn is_awaited(&self, now: Instant) -> bool {
         let is_used_up = self.used >= self.part.len() / 4 * 3;
         now < self.since + ASKS_AGAIN_WITHIN / if is_used_up { 12 } else { 1 }
+            && self.read_at.is_none_or(|at| now < at + READS_ON_WITHIN)
     }
 }
 
@@ -106,7 +117,7 @@ impl Downloads {
         let mut kept = self.fresh(now);
         let entry = kept.iter_mut().find(|entry| entry.part == *part)?;
         let content = entry.content.try_lock()?.clone()?;
-        entry.used += bytes;
+        entry.note_read(now, bytes);
         Some(content)
     }
 
@@ -120,7 +131,7 @@ impl Downloads {
     ) -> Result<Content> {
         let mut kept = self.fresh(now);
         let entry = Self::place(&mut kept, now, part);
-        entry.used += bytes;
+        entry.note_read(now, bytes);
         let content = entry.content.clone();
         drop(kept);
         let mut content = content.lock();
@@ -184,6 +195,7 @@ impl Downloads {
             since: now,
             peer: None,
             used: 0,
+            read_at: None,
             content: Arc::default(),
         });
         kept.back_mut().expect("one has just been added")
