@@ -163,7 +163,7 @@ impl Broadcast {
                 self.feedback.forget_peer(peer);
                 self.partners.forget_peer(peer);
                 self.evidence.halves.forget_peer(peer);
-                self.evidence.ungoverned.forget_peer(peer);
+                self.evidence.early.forget_peer(peer);
                 self.fetcher.forget_peer(peer);
                 self.server.forget_peer(peer);
             }

@@ -80,8 +80,10 @@ impl Broadcast {
 
     pub(super) fn pass_up_untaken(&mut self, env: &Env, from: ValidatorIndex, shred: &Shred) {
         let slot = shred.signed_header().slot;
-        if !env.cluster.governs(slot) && !env.cluster.has_forgotten(slot) {
-            self.evidence.ungoverned.keep(from, shred);
+        if env.awaits_opening(slot)
+            || !(env.cluster.governs(slot) || env.cluster.has_forgotten(slot))
+        {
+            self.evidence.early.keep(from, shred);
         }
         if !self.ingest.is_in_flooded_gap(env, slot) {
             self.outputs.push_back(Output::Stray(from, Stray::Untaken(shred.clone())));

@@ -71,7 +71,7 @@ impl Broadcast {
         if first <= last {
             self.release_unopened(link, first..=last);
         }
-        for (from, shred) in self.evidence.ungoverned.release(slots) {
+        for (from, shred) in self.evidence.early.release(slots) {
             self.handle_untaken(link, from, &shred);
         }
     }

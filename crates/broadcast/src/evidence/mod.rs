@@ -4,10 +4,10 @@
 //! meet by being *shown*: a node sends a block's last header to a few peers when it completes the block, and
 //! shows on a recent block that it lacks. Older slots are left to whoever has a disk.
 
+mod early;
 pub mod halves;
 pub mod ration;
 pub mod spread;
-mod ungoverned;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -16,9 +16,9 @@ use kestrel_link::io::env::Env;
 use kestrel_link::time::ms;
 use kestrel_shred::{Shred, Slot};
 
+use self::early::Early;
 use self::halves::Halves;
 use self::spread::Completed;
-use self::ungoverned::Ungoverned;
 
 /// A proof is *old* once its slot has not been live for this long. A leader can make proofs against
 /// all its past slots at once, so old proofs must be rationed, as must those of slots that may be gaps in
@@ -30,7 +30,7 @@ pub(crate) const RECENT_FOR: Duration = ms(15_000);
 
 #[derive(Default)]
 pub(crate) struct Evidence {
-    pub(crate) ungoverned: Ungoverned,
+    pub(crate) early: Early,
     pub(crate) halves: Halves,
     pub(crate) completed: Completed,
     /// A verified last shred that a peer has shown, for each recent slot that is no gap.

@@ -37,8 +37,8 @@ struct Spent {
 pub struct Ration {
     /// The signers that have spent any of theirs. Each has led, or has had stake.
     spent: BTreeMap<PublicKey, Spent>,
-    /// The remembered sets, each with its signer if it is charged as unearned.
-    admitted: BTreeMap<(Slot, SetId), Option<PublicKey>>,
+    /// The remembered sets, each with when it came, and its signer if it is charged as unearned.
+    admitted: BTreeMap<(Slot, SetId), (Time, Option<PublicKey>)>,
     order: VecDeque<SetId>,
 }
 
@@ -46,6 +46,11 @@ impl Ration {
     /// Whether `set` has lately been admitted.
     pub fn has_admitted(&self, set: SetId) -> bool {
         self.admitted.contains_key(&(set.slot(), set))
+    }
+
+    /// When the first of the remembered sets of `slot` was admitted.
+    pub fn first_admitted(&self, slot: Slot) -> Option<Time> {
+        self.admitted.range(sets_of(slot..=slot)).map(|(_, &(at, _))| at).min()
     }
 
     /// Whether a set that `from` has sent is new, truly signed, and within its signer's ration. `has_led` says whether
@@ -68,7 +73,7 @@ impl Ration {
         if is_admitted {
             self.spent.insert(header.signer, spent);
             let debtor = (fits_a_block && !has_led).then_some(header.signer);
-            self.admitted.insert((header.slot, header.id()), debtor);
+            self.admitted.insert((header.slot, header.id()), (env.now, debtor));
             self.order.push_back(header.id());
             for oldest in self.order.drain(..self.order.len().saturating_sub(REMEMBERED_SETS)) {
                 self.admitted.remove(&(oldest.slot(), oldest));
@@ -84,8 +89,7 @@ impl Ration {
         slots: RangeInclusive<Slot>,
         has_led: impl Fn(Slot, PublicKey) -> bool,
     ) {
-        let sets = (*slots.start(), SetId::default())..=(*slots.end(), SetId([u8::MAX; 32]));
-        for (&(slot, _), debtor) in self.admitted.range_mut(sets) {
+        for (&(slot, _), (_, debtor)) in self.admitted.range_mut(sets_of(slots)) {
             if let Some(signer) = debtor.take_if(|signer| has_led(slot, *signer)) {
                 self.spent.entry(signer).and_modify(|spent| {
                     spent.sets.refund(SET_COST);
@@ -99,4 +103,8 @@ impl Ration {
     pub fn sweep(&mut self, now: Time) {
         self.spent.retain(|_, it| !(it.sets.backlog(now) + it.unearned.backlog(now)).is_zero());
     }
+}
+
+fn sets_of(slots: RangeInclusive<Slot>) -> RangeInclusive<(Slot, SetId)> {
+    (*slots.start(), SetId::default())..=(*slots.end(), SetId([u8::MAX; 32]))
 }

@@ -20,6 +20,10 @@ pub struct Comparison {
     /// covers the sets before it. So if two nodes have headers that conflict, one of these at one node
     /// conflicts with a header at the other.
     pub run_ends: Vec<SignedHeader>,
+    /// Whether a block of the slot could not be read, as one in the archive, so that a conflict may have been missed.
+    pub is_partial: bool,
+    /// Whether it was allowed to wait for the archive.
+    pub is_with_archive: bool,
 }
 
 /// The witnesses of a slot, and the headers of its blocks.
@@ -27,6 +31,7 @@ pub struct SlotEvidence<'a> {
     slot: Slot,
     /// One for each set, by signer, and then the highest set first.
     witnesses: Vec<Witness>,
+    is_partial: bool,
     store: &'a mut dyn StoreReader,
     compute: &'a dyn Compute,
 }
@@ -41,11 +46,16 @@ impl<'a> SlotEvidence<'a> {
     ) -> Self {
         // The witnesses are read first, since a block that is rooted meanwhile takes their place.
         witnesses.extend(store.witnesses(slot));
-        for block in store.blocks(slot) {
+        let is_rooted = store.rooted_signer(slot) != Ok(None);
+        let blocks = store.blocks(slot);
+        let mut is_partial = is_rooted && blocks.is_empty();
+        for block in blocks {
             let chain = std::iter::successors(store.header(slot, block.into()), |header| {
                 (header.number > 0).then(|| store.header(slot, header.previous))?
             });
-            witnesses.extend(chain.map(Witness::Header));
+            let chain = Vec::from_iter(chain);
+            is_partial |= chain.last().is_none_or(|first| first.number > 0);
+            witnesses.extend(chain.into_iter().map(Witness::Header));
         }
         witnesses.sort_by_key(|it| {
             (
@@ -56,7 +66,7 @@ impl<'a> SlotEvidence<'a> {
             )
         });
         witnesses.dedup_by_key(|it| it.header().id());
-        Self { slot, witnesses, store, compute }
+        Self { slot, witnesses, is_partial, store, compute }
     }
 
     fn headers(&self) -> Vec<SignedHeader> {
@@ -69,12 +79,14 @@ impl<'a> SlotEvidence<'a> {
             // If any two of these conflict, then two neighbours do.
             let mut conflicts =
                 of_one_key.windows(2).filter(|pair| pair[0].conflict(&pair[1]).is_some());
+            let has_conflict = conflicts.clone().next().is_some();
             let proof = conflicts.find_map(|pair| {
                 EquivocationProof::from_halves(
                     self.half(&pair[0], &pair[1])?,
                     self.half(&pair[1], &pair[0])?,
                 )
             });
+            self.is_partial |= has_conflict && proof.is_none();
             let runs = of_one_key.chunk_by(|one, next| one.number - next.number == 1);
             run_ends.extend(runs.map(|run| run[0]).filter(|_| proof.is_none()));
             proofs.extend(proof);
@@ -84,7 +96,14 @@ impl<'a> SlotEvidence<'a> {
             leader: StoredLeader::read(self.store, self.slot),
             proofs,
             run_ends,
+            is_partial: self.is_partial,
+            is_with_archive: false,
         }
+    }
+
+    /// Whether the store has the header of this set.
+    pub fn has(&self, header: &SignedHeader) -> bool {
+        self.witnesses.iter().any(|it| it.header().id() == header.id())
     }
 
     /// This node's half of a proof, if it has a header that conflicts with `rival`.

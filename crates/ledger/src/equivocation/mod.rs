@@ -115,6 +115,8 @@ pub struct Equivocations {
     failed: Vec<EquivocationProof>,
     /// The slot whose proof has last been sent unasked.
     turn: Slot,
+    /// The slots after this one were far in the future at the last sweep.
+    present: Slot,
     old_proofs: RateLimiter,
     /// When an old proof against each leader was last adopted, if that was within
     /// [`REPEAT_OFFENDER_PERIOD`]. The ration bounds the map.
@@ -185,13 +187,39 @@ impl Equivocations {
     }
 
     /// A few proofs whose slots are missing from a peer's `page` (E3). A full page says
-    /// nothing about the slots after its end. The latest proofs are the urgent ones, but the peer may be
-    /// unable to check them, so half of the places go to a random draw. The work does not grow with the
-    /// number of proofs.
+    /// nothing about the slots after its end. A key can sign any number of future slots, so those get one place, and
+    /// what the others leave.
     pub fn offer(&self, out: &mut Outputs, from: Slot, mut page: Vec<Slot>) -> Vec<Accusation> {
         let end =
             page.get(PROOF_SLOTS_PER_MESSAGE - 1).map_or(Slot(u64::MAX), |&end| end.max(from));
         page.sort_unstable();
+        let present = self.present.min(end);
+        let mut offered = self.offer_among(out, from..=present, &page);
+        if present < end {
+            let future = self.offer_among(out, from.max(present.next())..=end, &page);
+            let future =
+                out.rng.choose_multiple(future, (PROOFS_PER_STATUS - offered.len()).max(1));
+            if offered.len() + future.len() > PROOFS_PER_STATUS {
+                offered.remove(out.rng.usize(1..offered.len()));
+            }
+            offered.extend(future);
+        }
+        offered.into_iter().map(|slot| self.any_of(out, slot)).collect()
+    }
+
+    /// A few of these `slots` that have a proof, and are not in a sorted `page`. The latest are the urgent ones, but the
+    /// peer may be unable to check them, so half of the places go to a random draw. The work does not grow with the
+    /// number of proofs.
+    fn offer_among(
+        &self,
+        out: &mut Outputs,
+        slots: RangeInclusive<Slot>,
+        page: &[Slot],
+    ) -> Vec<Slot> {
+        let (from, end) = slots.into_inner();
+        if from > end {
+            return Vec::new();
+        }
         let searched = Cell::new(0);
         let is_absent = |slot: &Slot| {
             searched.set(searched.get() + 1);
@@ -214,7 +242,7 @@ impl Equivocations {
             offered[1] = latest.filter(|it| !offered.contains(it)).unwrap_or(offered[1]);
         }
         out.count_many(Counter::ProofsSearched, searched.get());
-        offered.into_iter().map(|slot| self.any_of(out, slot)).collect()
+        offered
     }
 
     /// The next proof to be sent unasked, going backwards and round again.
@@ -396,6 +424,8 @@ impl Equivocations {
         debug_assert!(
             self.unsaved() <= MAX_UNSAVED && self.untold.iter().all(|&it| self.holds(it))
         );
+        let running = env.schedule().running(env.now).unwrap_or_default();
+        self.present = *env.schedule().nearby(running).end();
         self.waiting.extend(self.failed.drain(..));
         self.write_next(out);
         self.review_next(out);

@@ -44,6 +44,8 @@ pub struct Versions {
     due: BTreeMap<Slot, usize>,
     /// That number for the comparison that the store is making.
     comparing: Option<usize>,
+    /// Whether the store is making one that may wait for the archive.
+    reads_archive: bool,
 }
 
 impl Versions {
@@ -73,8 +75,11 @@ impl Versions {
         }
     }
 
+    /// Ends the turns of `slot`, unless a witness has come since its comparison began.
     pub fn retire_witnesses(&mut self, slot: Slot) {
-        self.witnessed.remove(&slot);
+        if !self.due.contains_key(&slot) {
+            self.witnessed.remove(&slot);
+        }
     }
 
     /// The witnessed slot whose turn it is, going backwards and round again.
@@ -129,6 +134,15 @@ impl Versions {
         let (slot, peers) = self.comparing.is_none().then(|| self.due.pop_last())??;
         self.comparing = Some(peers);
         Some(slot)
+    }
+
+    /// Whether the store may now compare a slot with its block in the archive, which it does for one at a time.
+    pub fn begin_archived(&mut self) -> bool {
+        !std::mem::replace(&mut self.reads_archive, true)
+    }
+
+    pub fn end_archived(&mut self) {
+        self.reads_archive = false;
     }
 
     /// Ends the comparison that the store was making, and returns how many peers are to be shown the slot.

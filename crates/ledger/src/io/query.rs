@@ -44,6 +44,8 @@ pub enum Lookup {
     Review(Slot, PublicKey),
     /// How the stored versions of a slot and these witnesses of it compare with each other (E1).
     Versions(Slot, Vec<Witness>),
+    /// The same for the stored versions alone. It may wait for the archive, so no other comparison waits for it.
+    Archived(Slot),
     /// The latest slot up to this one that has a witness (E4).
     LastWitnessed(Slot),
     /// The highest header of any stored version of this block's slot, other than this block (E4).
@@ -64,7 +66,7 @@ pub enum Found {
     Reply(Vec<Body>),
     /// A proof whose signatures are still unchecked, and what the store knows of its slot's leader.
     Proof(EquivocationProof, StoredLeader),
-    /// The same for a half that conflicts with nothing.
+    /// The same for a half that the store lacks, and that conflicts with nothing that it could read.
     NoConflict(Half, StoredLeader),
     Leaders(Vec<(Slot, StoredLeader)>),
     Review(Option<(EquivocationProof, StoredLeader)>),
@@ -112,7 +114,7 @@ impl Query {
             Question::Evidence(_, lookup) => lookup,
         };
         match lookup {
-            Lookup::Shown(slot, _) => Some(*slot),
+            Lookup::Shown(slot, _) | Lookup::Archived(slot) => Some(*slot),
             Lookup::Conflict(half) => Some(half.header().slot),
             Lookup::Rival(block) => Some(block.slot),
             Lookup::Proof(..)
@@ -171,11 +173,13 @@ impl Lookup {
             }
             Lookup::Conflict(half) => {
                 let slot = half.header().slot;
-                let own = SlotEvidence::read(store, compute, slot, Vec::new())
-                    .half_against(half.header());
+                let mut evidence = SlotEvidence::read(store, compute, slot, Vec::new());
+                let (own, is_stored) =
+                    (evidence.half_against(half.header()), evidence.has(half.header()));
                 let leader = StoredLeader::read(store, slot);
                 match own.and_then(|own| EquivocationProof::from_halves(own, half.clone())) {
                     Some(proof) => Found::Proof(proof, leader),
+                    None if is_stored => Found::Reply(Vec::new()),
                     None => Found::NoConflict(half, leader),
                 }
             }
@@ -192,6 +196,10 @@ impl Lookup {
             }
             Lookup::Versions(slot, in_memory) => {
                 Found::Versions(SlotEvidence::read(store, compute, slot, in_memory).compare())
+            }
+            Lookup::Archived(slot) => {
+                let comparison = SlotEvidence::read(store, compute, slot, Vec::new()).compare();
+                Found::Versions(Comparison { is_with_archive: true, ..comparison })
             }
             Lookup::LastWitnessed(until) => Found::LastWitnessed(store.last_witnessed(until)),
             Lookup::Rival(block) => {

@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 
 use kestrel_broadcast::Broadcast;
 use kestrel_broadcast::Stray;
+use kestrel_broadcast::evidence::OLD_AFTER;
 use kestrel_broadcast::evidence::spread::{SHOWN_TO, show_headers};
 use kestrel_link::Link;
 use kestrel_link::cluster::epoch::ValidatorIndex;
@@ -38,6 +39,7 @@ impl Ledger {
                 (*half.header(), Lookup::Conflict(half))
             }
             Stray::Half(_) => return,
+            Stray::Untaken(shred) if self.may_be_held(shred.signed_header()) => return,
             Stray::Untaken(shred) => {
                 return self.keep_untaken(link, broadcast, from, &shred, StoredLeader::UNASKED);
             }
@@ -55,7 +57,7 @@ impl Ledger {
         self.out.look_up(ticket, lookup);
     }
 
-    /// Keeps an untaken shred of a slot that is so old that only the store could tell whether it has a block.
+    /// Keeps an untaken shred that was left to the store, which turns out to have no block of it, or cannot read that now.
     pub(super) fn handle_no_conflict(
         &mut self,
         link: &mut Link,
@@ -64,15 +66,26 @@ impl Ledger {
         shred: &Shred,
         stored: StoredLeader,
     ) {
-        if self.forks.is_long_final(shred.signed_header().slot)
+        if self.may_be_held(shred.signed_header())
             && broadcast.ingest.assembly.header_of(shred).is_none()
         {
             self.keep_untaken(link, broadcast, from, shred, stored);
         }
     }
 
-    /// Keeps a shred that the broadcast has not taken, unless it may be of a block that the node holds. Any other set
-    /// of that block's signer conflicts with the block, so comparing the shred with the store is then enough.
+    /// Whether `header` may be of a block that the node holds. Any other set of that block's signer conflicts with
+    /// the block, so it is compared with the store before it is kept.
+    fn may_be_held(&self, header: &SignedHeader) -> bool {
+        let (slot, forks) = (header.slot, &self.forks[header.slot]);
+        let mut blocks = forks.in_slots(slot..=slot).chain(forks.rooted_at(slot));
+        match header.last {
+            _ if forks.is_long_final(slot) => true,
+            true => self.has_held_end(header),
+            false => blocks.any(|info| info.signer == header.signer),
+        }
+    }
+
+    /// Keeps a shred that the broadcast has not taken.
     fn keep_untaken(
         &mut self,
         link: &mut Link,
@@ -81,18 +94,9 @@ impl Ledger {
         shred: &Shred,
         stored: StoredLeader,
     ) {
-        let header = shred.signed_header();
-        let (slot, forks) = (header.slot, &self.forks[header.slot]);
-        let may_be_held = if forks.is_long_final(slot) {
-            stored.rooted != Ok(None)
-        } else if header.last {
-            self.has_held_end(header)
-        } else {
-            let mut blocks = forks.in_slots(slot..=slot).chain(forks.rooted_at(slot));
-            blocks.any(|info| info.signer == header.signer)
-        };
+        let slot = shred.signed_header().slot;
         // Anyone could replay the whole history to a node that has joined late.
-        if !may_be_held && slot >= forks.start_slot() {
+        if slot >= self.forks[slot].start_slot() {
             self.keep_rationed(link, broadcast, from, shred, stored);
         }
     }
@@ -143,6 +147,17 @@ impl Ledger {
         self.has_stored_version(slot)
             && !self.equivocations.has(slot)
             && self.known_leader(link, slot).is_none_or(|leader| leader == header.signer)
+            && !self.awaits_leader(link, slot)
+    }
+
+    /// Whether the shreds of `slot` may merely have outrun its opening. A proof is kept for ever, so none is made
+    /// while the client may be about to name another leader.
+    fn awaits_leader(&self, link: &Link, slot: Slot) -> bool {
+        let Link { env, .. } = link;
+        env.awaits_opening(slot)
+            && !self.forks.is_final(slot)
+            && env.signer(slot).is_err()
+            && self.witnesses.ration.first_admitted(slot).is_some_and(|at| env.now < at + OLD_AFTER)
     }
 
     /// Whether `header` ends a block that this node holds or has lately held.
@@ -244,10 +259,14 @@ impl Ledger {
                 self.compare(broadcast, slot, 1);
             }
         }
+        self.give_next_turn(broadcast);
+        self.versions.begin_older_turn(&mut self.out);
+    }
+
+    fn give_next_turn(&mut self, broadcast: &Broadcast) {
         if let Some(slot) = self.versions.next_turn(|slot| self.equivocations.has(slot)) {
             self.compare(broadcast, slot, 1);
         }
-        self.versions.begin_older_turn(&mut self.out);
     }
 
     pub(super) fn handle_older_witness(&mut self, broadcast: &Broadcast, slot: Option<Slot>) {
@@ -283,22 +302,44 @@ impl Ledger {
         }
     }
 
+    /// Adopts the proofs that a comparison has made, and decides whether its slot needs further turns.
+    fn take_proofs(&mut self, link: &mut Link, broadcast: &mut Broadcast, comparison: &Comparison) {
+        let &Comparison { slot, leader: stored, ref proofs, is_partial, .. } = comparison;
+        let rooted_signer = stored.rooted.unwrap_or_default();
+        if let Some(signer) = rooted_signer {
+            match is_partial || proofs.iter().any(|it| it.signer() == signer) {
+                true => self.versions.note_witness(slot),
+                // Whatever conflicts with those witnesses conflicts with the rooted block too.
+                false => self.versions.retire_witnesses(slot),
+            }
+        }
+        let (was_proven, must_wait) =
+            (self.equivocations.has(slot), self.awaits_leader(link, slot));
+        for proof in proofs.iter().filter(|_| !must_wait) {
+            // A proof that is refused now is made again when its witness has its turn.
+            _ = self.consider(link, broadcast, Source::Own, proof.clone(), stored);
+        }
+        if !was_proven && self.equivocations.has(slot) && rooted_signer.is_some() {
+            // The ration may have put off many, and has room again.
+            self.give_next_turn(broadcast);
+        }
+    }
+
     pub(super) fn handle_comparison(
         &mut self,
         link: &mut Link,
         broadcast: &mut Broadcast,
         comparison: Comparison,
     ) {
-        let Comparison { slot, leader: stored, proofs, mut run_ends } = comparison;
-        let rooted_signer = stored.rooted.unwrap_or_default();
-        if rooted_signer.is_some_and(|signer| proofs.iter().all(|it| it.signer() != signer)) {
-            // Whatever conflicts with those witnesses conflicts with the rooted block too.
-            self.versions.retire_witnesses(slot);
+        self.take_proofs(link, broadcast, &comparison);
+        if comparison.is_with_archive {
+            return self.versions.end_archived();
         }
         let peers = self.versions.end_comparison();
-        for proof in proofs {
-            // A proof that is refused now is made again when its witness has its turn.
-            _ = self.consider(link, broadcast, Source::Own, proof, stored);
+        let Comparison { slot, leader: stored, mut run_ends, is_partial, .. } = comparison;
+        // Only a slot's turn may cost a call to the archive.
+        if is_partial && peers > 0 && self.forks.is_final(slot) && self.versions.begin_archived() {
+            self.out.query(Query::own(Lookup::Archived(slot)));
         }
         let accused = self.leader_by(link, slot, stored).unwrap_or_default();
         if stored.rooted == Ok(None)

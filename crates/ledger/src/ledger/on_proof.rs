@@ -190,13 +190,15 @@ impl Ledger {
         }
     }
 
-    /// Has the store look again at the unconfirmed proofs of these slots whose signers now seem to have led.
+    /// Has the store look again at the unconfirmed proofs of these slots whose signers may now be known to have led.
     pub(super) fn confirm_proofs(&mut self, link: &Link, slots: RangeInclusive<Slot>) {
         for (slot, signer) in self.equivocations.in_slots(slots) {
             let known = self.known_leader(link, slot);
             if known.is_some_and(|leader| leader != signer) {
                 self.equivocations.note_other_leader((slot, signer));
-            } else if known.or(link.env.signer(slot).ok()) == Some(signer) {
+            } else if known.or(link.env.signer(slot).ok()) == Some(signer)
+                || self.forks.is_long_final(slot)
+            {
                 self.equivocations.review(&mut self.out, (slot, signer));
             }
         }

@@ -1,6 +1,8 @@
 //! Whether evidence is kept, compared and passed on depends on its signer, and not on what its slot is doing (E1 to E4).
 
-use kestrel_protocol::{Body, Event, Route, ScheduleKind, StoreReader, ValidatorFile};
+use kestrel_protocol::{
+    Body, Event, Message, Route, ScheduleKind, Shown, StoreReader, ValidatorFile,
+};
 use kestrel_shred::{CodedSet, CodingRule, EquivocationProof, Lanes, SignedHeader, Slot};
 
 use crate::consensus_slots::{launch, open_at, sign};
@@ -195,6 +197,94 @@ fn a_key_cannot_have_endless_proofs_kept_or_hide_another_proof_behind_them() {
     net.restart(1, net.nodes[1].disk.clone());
     send_proof(&mut net, 1, 2, 7);
     assert!(net.nodes[1].when(|it| matches!(it, Event::Equivocation(_))).is_some());
+}
+
+#[test]
+fn two_versions_that_outrun_the_opening_under_another_leader_leave_no_proof() {
+    let mut net = cluster(ScheduleKind::Consensus, false, 1);
+    for sets in versions(&net, 3, [1, 1], 0) {
+        send(&mut net, 1, Route::LATER_WAVE, &sets[0]);
+    }
+    net.run(3000);
+    open_at(&mut net, 1, 3, 2);
+    net.run(10_000);
+    assert_eq!(proofs(&mut net, 3), [None, None, None]);
+}
+
+// Bug 931.
+#[test]
+fn large_blocks_that_outrun_their_openings_keep_out_no_version_of_a_later_slot() {
+    let (schedule, leaders) = (ScheduleKind::Consensus, Vec::new());
+    let mut file = ValidatorFile { schedule, leaders, max_block_bytes: 200_000, ..file([1; 4]) };
+    file.protocol.coding = CodingRule::new(2, 2).unwrap();
+    let mut net = launch(file);
+    let send_blocks = |net: &mut Net, slots: std::ops::Range<u64>| {
+        for slot in slots {
+            let [sets, _] = versions(net, slot, [62, 1], 0);
+            sets.iter().for_each(|set| send(net, 1, Route::LATER_WAVE, set));
+        }
+    };
+    send_blocks(&mut net, 1..10);
+    let versions = versions(&net, 20, [3, 3], 2);
+    versions.iter().flatten().for_each(|set| send(&mut net, 1, Route::LATER_WAVE, set));
+    send_blocks(&mut net, 21..60);
+    open_at(&mut net, 1, 20, HOSTILE);
+    net.run(5000);
+    assert!(is_proved(&mut net, &versions));
+}
+
+// Bug 932.
+#[test]
+fn proofs_of_future_slots_keep_no_recent_one_from_being_offered() {
+    let mut net = cluster(ScheduleKind::Clock, true, 1);
+    net.nodes[3].linked = false;
+    for nth in 1..500 {
+        send_proof(&mut net, 1, HOSTILE, (nth << 20) + 1);
+        net.run(110);
+    }
+    send_proof(&mut net, 1, HOSTILE, 131);
+    net.run(2000);
+    net.nodes[3].linked = true;
+    net.run(5000);
+    assert!(proofs(&mut net, 131).iter().all(Option::is_some));
+}
+
+// Bug 936.
+#[test]
+fn a_proof_that_the_ration_has_put_off_is_made_again() {
+    let mut net = cluster(ScheduleKind::Clock, true, 1);
+    let (slots, mut tip) = ((1..400).step_by(2), None);
+    for slot in slots.clone() {
+        net.run_to_slot(slot);
+        let sets = sign(&net, HOSTILE, slot, tip, b"rooted");
+        send(&mut net, 1, Route::LATER_WAVE, &sets[0]);
+        net.set_root(1, *tip.insert(id_of(&sets)));
+    }
+    net.run(30_000);
+    for slot in slots {
+        let sets = sign(&net, HOSTILE, slot, None, b"second");
+        send(&mut net, 1, Route::LATER_WAVE, &sets[0]);
+        net.run(20);
+    }
+    net.run(30_000);
+    assert_eq!(net.nodes[1].disk.recovered().proofs.len(), 200);
+}
+
+// Bug 881.
+#[test]
+#[should_panic(expected = "both shreds are of one version")]
+fn a_proof_that_its_signer_has_given_two_shreds_of_one_version_is_replaced_by_a_better_one() {
+    let mut net = cluster(ScheduleKind::Clock, true, 1);
+    let versions = versions(&net, 1, [4, 4], 0);
+    net.run_to_slot(1);
+    let half = Shown::Half(Box::new(*versions[1][3].header()), versions[0][0].header().id());
+    net.inject(HOSTILE, 1, Message::Shown(half).encode());
+    for set in [&versions[0][0], &versions[0][3], &versions[1][3]] {
+        send(&mut net, 1, Route::Evidence, set);
+    }
+    net.run(10_000);
+    assert!(proofs(&mut net, 1).iter().all(Option::is_some));
+    assert!(is_proved(&mut net, &versions), "both shreds are of one version");
 }
 
 const ROUTES: [Route; 4] = [Route::LATER_WAVE, Route::Push, Route::Repair, Route::Evidence];

@@ -1,6 +1,6 @@
-//! Shreds of slots that no known epoch governs, until their epoch comes (E1).
+//! Shreds that have come before the epoch or the opening of their slot, until that comes (E1).
 //!
-//! Nothing says yet whose signature counts, so they are unchecked and stay in memory. When there is no room, the sender
+//! Nothing says yet that their signer leads, so they are unchecked and stay in memory. When there is no room, the sender
 //! with the most loses its oldest, so a flood pushes out only itself.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,7 +16,7 @@ const MAX_SHREDS: usize = 4096;
 type Key = (Slot, [u8; SignedHeader::BYTES]);
 
 #[derive(Default)]
-pub(crate) struct Ungoverned {
+pub(crate) struct Early {
     /// Each with its sender, and how many had come before it.
     shreds: BTreeMap<Key, (ValidatorIndex, u64, Shred)>,
     arrivals: u64,
@@ -25,7 +25,7 @@ pub(crate) struct Ungoverned {
     sizes: BTreeSet<(usize, ValidatorIndex)>,
 }
 
-impl Ungoverned {
+impl Early {
     pub(crate) fn keep(&mut self, from: ValidatorIndex, shred: &Shred) {
         let (header, arrival) = (shred.signed_header(), self.arrivals);
         let key = (header.slot, header.to_signed_bytes());
