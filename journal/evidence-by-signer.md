@@ -41,8 +41,10 @@ A poll asks for just what is lacking, and full nodes already answer it.
 - At first each untaken witness went straight to the store. `old_proofs_do_not_hold_up_a_new_block_on_a_slow_disk` failed, since a thousand of them stood before the block. They now go sixteen at a time, and yield to old proofs.
 - A made-up chain through a gap left 539 witnesses where its test allows 350, since the sets that the ration of gaps refused came back as evidence. They now count only while half of that ration is unspent.
   406 were still left, because the store's answer to a comparison kept them too. It now does so only for slots that memory cannot judge.
-- Shreds were also kept of slots that no known epoch governs. That was undone ([bug 880](bugs/880-a-version-before-its-epoch-leaves-no-witness.md)).
-- Four nodes that caught up from one slow archive fell to 0.99 times the chain's speed. Showing no slot that a named root is about to pass gave 0.87, and was undone. The cause is not known.
+- Shreds were also kept of slots that no known epoch governs. That was undone, and they wait in memory ([bug 882](bugs/882-a-restart-forgets-a-version-before-its-epoch.md)).
+- Four nodes that caught up from one slow archive fell to 0.99 times the chain's speed. Showing no slot that a named root is about to pass gave 0.87, and was undone. Showing was not the cause: three seeds gave
+  0.90 to 0.99 with it, and 0.79 to 0.88 without. A chunk that was downloaded again for one set held its peer's place for 2.5 s. It now goes 300 ms after its last read, which gave 1.21 to 1.34. With 800 ms it was 1.08 to 1.17.
+- A former leader's two versions that outran an opening made a proof at once, which failed seed 42 of the random scenarios. A node now waits 4 s for the opening before it makes such a proof.
 
 ## The searches
 

@@ -1,11 +1,21 @@
-# 880. A version that comes before its epoch leaves no witness
+# 880. A version that came before its epoch left no witness
 
-Found while fixing bug 771, of which it is the remainder. It is open.
+## How it showed
 
-A node keeps no witness of a slot that no known epoch governs. On the clock it drops the shreds, so a version that only such nodes were sent is never compared.
+Found while fixing bug 771, of which it is the remainder.
 
-Keeping them for any signer with stake was built, and undone. A node whose epoch was late then kept unconfirmed proofs against a former leader. That failed
-`a_node_whose_epoch_is_late_is_never_deceived_by_a_former_leader`, and the fuzzer's rule that a node stores and sends only its leaders' headers (I2).
-Left to try: let such shreds wait in memory for their epoch, as they do if slots follow consensus.
+## Cause
 
-`a_version_that_comes_before_its_epoch_is_compared_with_a_later_one` is expected to fail.
+On the clock, a node dropped the shreds of a slot that no known epoch governs.
+
+## Fix
+
+One shred of each such set waits in memory, and is evidence once the epoch comes. A restart before that still loses it, which is [bug 882](882-a-restart-forgets-a-version-before-its-epoch.md).
+
+## Tests
+
+`a_version_that_comes_before_its_epoch_is_compared_with_a_later_one`.
+
+## Cost
+
+Up to 8 MB of memory.

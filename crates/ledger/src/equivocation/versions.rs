@@ -26,6 +26,9 @@ const MAX_DUE: usize = 4 * KEPT_WITNESSES;
 /// A round of the undecided slots waits this long before it begins. A chain that moves has decided them by then.
 const ROUND_DELAY: Duration = ms(4000);
 
+/// How many proofs that were put off are made again in each sweep. The ration of old proofs takes five.
+const RETRIES_PER_SWEEP: usize = 8;
+
 #[derive(Default)]
 pub struct Versions {
     /// The slots that the round of undecided versions has yet to pass, and when it begins.
@@ -42,7 +45,9 @@ pub struct Versions {
     older_turn: Option<Slot>,
     /// The slots that wait to be compared, each with the number of peers to show it to afterwards.
     due: BTreeMap<Slot, usize>,
-    /// That number for the comparison that the store is making.
+    /// The latest [`KEPT_WITNESSES`] slots whose proofs are to be made again soon.
+    put_off: BTreeSet<Slot>,
+    /// The number of peers for the comparison that the store is making.
     comparing: Option<usize>,
     /// Whether the store is making one that may wait for the archive.
     reads_archive: bool,
@@ -118,6 +123,21 @@ impl Versions {
 
     pub fn end_older_turn(&mut self, found: Option<Slot>) {
         self.older_turn = Some(Slot(found.unwrap_or_default().0.wrapping_sub(1)));
+    }
+
+    /// Notes that the proof of `slot` cannot be adopted yet.
+    pub fn put_off(&mut self, slot: Slot) {
+        self.put_off.insert(slot);
+        if self.put_off.len() > KEPT_WITNESSES {
+            self.put_off.pop_first();
+        }
+    }
+
+    /// Takes out a few of those slots at random, so that one signer's cannot keep out another's.
+    pub fn take_put_off(&mut self, rng: &mut fastrand::Rng) -> Vec<Slot> {
+        let slots = rng.choose_multiple(self.put_off.iter().copied(), RETRIES_PER_SWEEP);
+        self.put_off.retain(|it| !slots.contains(it));
+        slots
     }
 
     /// Has `slot` compared, and then shown to this many `peers` if that makes no proof.

@@ -29,8 +29,8 @@ const UNTAKEN_AT_ONCE: usize = 16;
 pub struct WitnessLog {
     /// What the signers may still have kept of the sets that the node does not take.
     pub ration: Ration,
-    /// How many the store has been given, and has not answered for.
-    queued: usize,
+    /// Those that the store has been given, and has not answered for.
+    queued: VecDeque<Witness>,
     /// Those that the store has taken, and that may not be durable yet.
     unsynced: Vec<Witness>,
     /// Whether some of those were there at the last sweep already.
@@ -48,7 +48,7 @@ impl WitnessLog {
     /// Has the store keep a witness whose signature has been checked.
     pub fn keep(&mut self, out: &mut Actions, witness: Witness) {
         if self.len() < MAX_WAITING {
-            self.queued += 1;
+            self.queued.push_back(witness.clone());
             out.write(Write::Witness(witness));
             if self.unsynced.len() >= MAX_WAITING / 2 {
                 // Very small sets must not use up the room while the disk is sound.
@@ -69,7 +69,7 @@ impl WitnessLog {
 
     /// Gives the store the next of those. They yield to proofs, and leave room for the other witnesses.
     pub fn write_untaken(&mut self, out: &mut Actions, proofs: &Equivocations) {
-        while self.queued < UNTAKEN_AT_ONCE
+        while self.queued.len() < UNTAKEN_AT_ONCE
             && self.len() < MAX_WAITING / 4 * 3
             && !proofs.is_writing_old_proof()
             && let Some(witness) = self.untaken.pop_front()
@@ -82,7 +82,7 @@ impl WitnessLog {
 
     /// How many witnesses the store has been given that may not be durable.
     fn len(&self) -> usize {
-        self.queued + self.unsynced.len() + self.failed.len()
+        self.queued.len() + self.unsynced.len() + self.failed.len()
     }
 
     fn sync(&mut self, out: &mut Actions) {
@@ -110,7 +110,7 @@ impl WitnessLog {
     ) {
         match write {
             Write::Witness(witness) => {
-                self.queued = self.queued.saturating_sub(1);
+                self.queued.pop_front();
                 self.unsynced.push(witness.clone());
             }
             Write::Sync => self.is_syncing = false,
@@ -132,9 +132,10 @@ impl WitnessLog {
         self.is_overdue = false;
     }
 
-    /// The witnesses of `slot` that the store has refused, or has not been given.
+    /// The witnesses of `slot` that a reader of the store may not find.
     pub fn unwritten(&self, slot: Slot) -> impl Iterator<Item = &Witness> {
-        self.failed.iter().chain(&self.untaken).filter(move |witness| witness.header().slot == slot)
+        let given = self.queued.iter().chain(&self.unsynced).chain(&self.failed);
+        given.chain(&self.untaken).filter(move |witness| witness.header().slot == slot)
     }
 
     /// Has the store sync the witnesses that no block has followed, and writes the failed ones again.
@@ -148,7 +149,7 @@ impl WitnessLog {
             held_up.into_iter().for_each(|slot| self.report(out, slot));
         }
         for witness in self.failed.drain(..self.failed.len().min(RETRIES_PER_SWEEP)) {
-            self.queued += 1;
+            self.queued.push_back(witness.clone());
             out.write(Write::Witness(witness));
         }
     }

@@ -9,6 +9,7 @@ use kestrel_broadcast::evidence::OLD_AFTER;
 use kestrel_broadcast::evidence::spread::{SHOWN_TO, show_headers};
 use kestrel_link::Link;
 use kestrel_link::cluster::epoch::ValidatorIndex;
+use kestrel_link::io::outcome::DropReason;
 use kestrel_shred::{BlockRef, Shred, SignedHeader, Slot, Witness};
 
 use crate::equivocation::Source;
@@ -239,7 +240,7 @@ impl Ledger {
     }
 
     /// Gives their turns to a few undecided versions, to one of the latest witnesses, and to one of the older ones.
-    pub(super) fn sweep_versions(&mut self, link: &Link, broadcast: &Broadcast) {
+    pub(super) fn sweep_versions(&mut self, link: &mut Link, broadcast: &Broadcast) {
         let (now, lanes) = (link.env.now, link.env.lanes());
         self.witnesses.sweep(&mut self.out);
         self.witnesses.ration.sweep(now);
@@ -259,14 +260,13 @@ impl Ledger {
                 self.compare(broadcast, slot, 1);
             }
         }
-        self.give_next_turn(broadcast);
-        self.versions.begin_older_turn(&mut self.out);
-    }
-
-    fn give_next_turn(&mut self, broadcast: &Broadcast) {
+        for slot in self.versions.take_put_off(&mut link.out.rng) {
+            self.compare(broadcast, slot, 0);
+        }
         if let Some(slot) = self.versions.next_turn(|slot| self.equivocations.has(slot)) {
             self.compare(broadcast, slot, 1);
         }
+        self.versions.begin_older_turn(&mut self.out);
     }
 
     pub(super) fn handle_older_witness(&mut self, broadcast: &Broadcast, slot: Option<Slot>) {
@@ -313,15 +313,14 @@ impl Ledger {
                 false => self.versions.retire_witnesses(slot),
             }
         }
-        let (was_proven, must_wait) =
-            (self.equivocations.has(slot), self.awaits_leader(link, slot));
-        for proof in proofs.iter().filter(|_| !must_wait) {
-            // A proof that is refused now is made again when its witness has its turn.
-            _ = self.consider(link, broadcast, Source::Own, proof.clone(), stored);
-        }
-        if !was_proven && self.equivocations.has(slot) && rooted_signer.is_some() {
-            // The ration may have put off many, and has room again.
-            self.give_next_turn(broadcast);
+        for proof in proofs {
+            // A proof that is refused for another reason is made again when its witness has its turn.
+            if self.awaits_leader(link, slot)
+                || self.consider(link, broadcast, Source::Own, proof.clone(), stored)
+                    == Err(DropReason::OverBudget)
+            {
+                self.versions.put_off(slot);
+            }
         }
     }
 

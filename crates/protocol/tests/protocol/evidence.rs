@@ -263,8 +263,11 @@ fn a_proof_that_the_ration_has_put_off_is_made_again() {
     net.run(30_000);
     for slot in slots {
         let sets = sign(&net, HOSTILE, slot, None, b"second");
+        // The store's reader may overtake its writer.
+        net.nodes[1].stalled = Some(Vec::new());
         send(&mut net, 1, Route::LATER_WAVE, &sets[0]);
         net.run(20);
+        net.unstall(1);
     }
     net.run(30_000);
     assert_eq!(net.nodes[1].disk.recovered().proofs.len(), 200);
@@ -285,6 +288,22 @@ fn a_proof_that_its_signer_has_given_two_shreds_of_one_version_is_replaced_by_a_
     net.run(10_000);
     assert!(proofs(&mut net, 1).iter().all(Option::is_some));
     assert!(is_proved(&mut net, &versions), "both shreds are of one version");
+}
+
+// Bug 882.
+#[test]
+#[should_panic(expected = "the first version left no witness")]
+fn a_version_that_comes_before_its_epoch_survives_a_restart() {
+    let mut net = Net::until(0, 4);
+    let versions = versions(&net, 1, [1, 1], 0);
+    send(&mut net, 1, Route::LATER_WAVE, &versions[0][0]);
+    net.run(2500);
+    net.restart(1, net.nodes[1].disk.clone());
+    let longer = through(99, net.cluster.epochs()[0].spec().clone());
+    (0..4).for_each(|node| net.with(node, |it, now| it.add_epoch(now, longer.clone())).unwrap());
+    send(&mut net, 1, Route::LATER_WAVE, &versions[1][0]);
+    net.run(10_000);
+    assert!(is_proved(&mut net, &versions), "the first version left no witness");
 }
 
 const ROUTES: [Route; 4] = [Route::LATER_WAVE, Route::Push, Route::Repair, Route::Evidence];
