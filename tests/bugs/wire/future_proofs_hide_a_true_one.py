@@ -5,6 +5,7 @@ With --control it signs no future slot.
 """
 
 import sys
+
 sys.dont_write_bytecode = True
 from rig import *
 

@@ -6,6 +6,7 @@ With --control the stall begins in slot 300, so that the ration is not spent by 
 """
 
 import sys
+
 sys.dont_write_bytecode = True
 from rig import *
 

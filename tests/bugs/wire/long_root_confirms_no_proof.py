@@ -5,6 +5,7 @@ The lane's next root comes 300 blocks later. With --control it comes 200 blocks 
 """
 
 import sys
+
 sys.dont_write_bytecode = True
 from rig import *
 

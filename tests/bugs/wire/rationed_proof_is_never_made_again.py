@@ -5,6 +5,7 @@ With --control they come 120 ms apart, so that no proof is put off.
 """
 
 import sys
+
 sys.dont_write_bytecode = True
 from rig import *
 
@@ -18,7 +19,7 @@ def main():
         for node in net.nodes:
             cheat.send(node.index, a[0])
         parent = id_of(a)
-    assert wait(lambda: all([node.set_root([parent]) for node in net.nodes]), 20)
+    assert wait(lambda: all(node.set_root([parent]) for node in net.nodes), 20)
     seconds = [cheat.sign(slot, None, bytes(SET))[0][:1] for slot in slots]
     sleep_until(net.start_of(slots[-1]) + 10)
     for shred in seconds:

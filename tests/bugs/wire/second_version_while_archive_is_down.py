@@ -5,6 +5,7 @@ With --control the outage ends before B comes.
 """
 
 import sys
+
 sys.dont_write_bytecode = True
 from rig import *
 

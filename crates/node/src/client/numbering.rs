@@ -271,7 +271,7 @@ impl InSlots for OpenError {
             | Self::NotValidator { slot, .. }
             | Self::OtherLeader { slot, .. }
             | Self::OtherSigner { slot, .. } => slot.renumber(lanes),
-            Self::FixedClock | Self::TwoLanes { .. } => {}
+            Self::FixedClock | Self::TwoLanes { .. } | Self::Forgotten { .. } => {}
             _ => {}
         }
     }
