@@ -24,12 +24,23 @@ const MOST_AHEAD: u64 = 8 << 20;
 /// A frame with at most so many bytes of records is worth folding.
 const SMALL_FRAME_BYTES: usize = PAGE / 2;
 
+/// More than a fold adds to each frame's records, and than a seal takes.
+const FOLD_OVERHEAD: usize = 64;
+
 /// So many small frames are folded at once, unless their segment or their reach ends first.
 const FRAMES_PER_FOLD: usize = 16;
 
 /// The small frames that wait before a set this long are not folded. They take little beside it, and a hole
 /// between every two blocks slows the file system.
 const LARGE_SET_BYTES: usize = 16 * PAGE;
+
+/// A frame that is worth folding.
+struct SmallFrame {
+    copy: Folded,
+    /// The least length that the segment has had since. A program that copies a running node's folder reads no further
+    /// than the length that it first saw, and may find holes by then. So the frame is folded only within this.
+    least_length: u64,
+}
 
 pub struct Appender {
     folder: Folder,
@@ -53,7 +64,7 @@ pub struct Appender {
     /// The records that claim sets, which wait for the last frame of their commit.
     claims: Vec<u8>,
     /// The small frames that this process has written to the segment, and has not folded.
-    small: Vec<Folded>,
+    small: Vec<SmallFrame>,
     /// Whether others are folded into the next frame, which therefore stays as it is.
     has_folds: bool,
 }
@@ -137,6 +148,7 @@ impl Appender {
     /// Gives back the space from offset `end` on, which is beyond the next frame.
     pub fn shrink_to(&mut self, end: u64) -> Result<()> {
         self.allocated = self.allocated.min(end);
+        self.small.iter_mut().for_each(|it| it.least_length = it.least_length.min(end));
         self.with_file(|file| if file.size()? > end { file.truncate(end) } else { Ok(()) })
     }
 
@@ -181,12 +193,16 @@ impl Appender {
 
     /// The durable frames that are due to be folded into the next one.
     pub fn take_folds(&mut self, ends_segment: bool) -> Vec<Folded> {
-        let next = self.end.at.offset;
-        self.small.retain(|it| next - it.shape.offset <= REACH);
-        let is_far = self.small.first().is_some_and(|it| next - it.shape.offset > REACH / 2);
+        let records = self.small.iter().map(|it| it.copy.records.len() + FOLD_OVERHEAD).sum();
+        let (next, end) = (self.end.at.offset, self.end_with(0, records));
+        self.small.retain(|it| next - it.copy.shape.offset <= REACH && end <= it.least_length);
+        let is_far = self.small.first().is_some_and(|it| {
+            let distance = next - it.copy.shape.offset;
+            distance > REACH / 2 || u64::from(distance) > 2 * (it.least_length - end)
+        });
         let is_due = ends_segment || is_far || self.small.len() >= FRAMES_PER_FOLD;
-        let goes = |it: &mut Folded| is_due && it.shape.offset < self.synced.at.offset;
-        let folds = Vec::from_iter(self.small.extract_if(.., goes));
+        let goes = |it: &mut SmallFrame| is_due && it.copy.shape.offset < self.synced.at.offset;
+        let folds = Vec::from_iter(self.small.extract_if(.., goes).map(|it| it.copy));
         self.has_folds |= !folds.is_empty();
         folds
     }
@@ -232,7 +248,8 @@ impl Appender {
         let shape = frame::finish(&mut frame, &key, &self.records, self.end, self.synced.at.offset);
         self.end = self.end.past(shape);
         if self.records.len() <= SMALL_FRAME_BYTES && !self.has_folds {
-            self.small.push(Folded { shape, records: self.records.clone().into() });
+            let copy = Folded { shape, records: self.records.clone().into() };
+            self.small.push(SmallFrame { copy, least_length: self.allocated });
         }
         let written = self.with_file(|file| write(file, &frame, shape));
         frame.note_transfer(frame.len());
@@ -252,7 +269,7 @@ impl Appender {
     pub fn give_up(&mut self) {
         self.dirty = self.dirty.max(self.end.at.offset.into());
         self.end = self.synced;
-        self.small.retain(|it| it.shape.offset < self.end.at.offset);
+        self.small.retain(|it| it.copy.shape.offset < self.end.at.offset);
         // A sync that fails may lose the segment's length too.
         self.allocated = self.end.at.offset.into();
         self.clear();

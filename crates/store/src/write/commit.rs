@@ -16,6 +16,7 @@ use crate::error::{Error, Result};
 use crate::format::codec::Codec;
 use crate::format::entry::Key;
 use crate::format::epoch::StoredEpoch;
+use crate::format::fold::REACH;
 use crate::format::folder::Name;
 use crate::format::page::checksum;
 use crate::format::record::{Manifest, Record, StoredSet};
@@ -122,6 +123,9 @@ impl Log {
         let encoded = Record::Epoch(epoch.clone()).encode();
         self.make_room(Rank::Ordinary, pages.len(), encoded.len())?;
         self.appender.push_pages(&pages);
+        // A frame is folded only within the segment's present length, which further epochs would pass at once.
+        let ahead = (4 * pages.len() as u64).min(REACH.into());
+        _ = self.appender.allocate(self.appender.end_with(0, 0) + ahead);
         self.appender.push_records(&encoded);
         epoch.spec = Some(Arc::new(spec.clone()));
         self.staged.push((self.appender.end(), Record::Epoch(epoch)));

@@ -98,3 +98,18 @@ fn unreadable_sectors_in_several_blocks_do_not_hide_the_folded_frames_around_the
     }
     assert_eq!(unreadable(&Frail::open(image), &blocks), 3);
 }
+
+// Bug 953.
+#[test]
+fn a_copy_that_takes_a_segments_length_first_and_its_bytes_later_lacks_nothing_from_before() {
+    let (mut frail, blocks) = (slow_chain(&[]), chain(0..30, None, 12_000));
+    let begun = Vec::from_iter(blocks.iter().map(|block| {
+        commits(block).iter().for_each(|commit| apply(&mut frail.store, commit));
+        frail.image()
+    }));
+    let (later, segment) = (frail.image(), "/data/segments/0000000000".as_ref());
+    for (last, mut copy) in begun.into_iter().enumerate() {
+        copy.edit(segment, |bytes| *bytes = later.read(segment)[..bytes.len()].into());
+        assert_eq!(unreadable(&Frail::open(copy), &blocks[..=last]), 0);
+    }
+}
