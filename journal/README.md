@@ -38,6 +38,7 @@ The [glossary](../docs/glossary.md) explains the terms. Older pages say *view* f
 | [layout](layout.md) | How is the protocol crate divided, and how was it shown that dividing it changed nothing? |
 | [congestion](congestion.md) | How does a network near its limit keep from collapsing? |
 | [recovering-a-folder](recovering-a-folder.md) | How does `kestrel recover` keep all that any source still has? |
+| [the-way-out-of-a-full-disk](the-way-out-of-a-full-disk.md) | What must the reserve hold, so that a full disk always frees itself? |
 | [sets-and-records](sets-and-records.md) | How are a block's bytes told from records, and damage from a torn write? |
 | [recovery](recovery.md) | Who should send the extra shreds: the leader, or partners? |
 | [ready-and-current](ready-and-current.md) | Why is readiness two local facts? |

@@ -259,6 +259,10 @@ pub struct Machine {
     pub spares_idle_syncs: bool,
     /// While this is set, no file can be created or grow. Files can still be overwritten.
     pub is_full: bool,
+    /// While this is set, not even space that a file has already can be allocated, as on a full XFS.
+    pub allocates_nothing: bool,
+    /// The most bytes that can be allocated to one file.
+    pub largest_file: Option<u64>,
     /// If present, gets the image before each step.
     pub history: Option<Vec<Image>>,
     /// How many syncs of files and directories have been made.
@@ -469,6 +473,11 @@ impl DiskFile for FrailFile {
     }
 
     fn allocate(&self, range: Range<u64>) -> io::Result<()> {
+        if self.disk.machine().allocates_nothing {
+            return Err(ErrorKind::StorageFull.into());
+        } else if self.disk.machine().largest_file.is_some_and(|most| range.end > most) {
+            return Err(ErrorKind::FileTooLarge.into());
+        }
         let growth = range.end.saturating_sub(self.size()?);
         if growth == 0 {
             return Ok(());

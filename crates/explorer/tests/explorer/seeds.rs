@@ -47,7 +47,7 @@ fn they_do_so_in_each_of_several_lanes() {
     assert!(run(SEEDS_WITH_LANES) == run(SEEDS_WITH_LANES));
 }
 
-// Bug 660 is open. A seed's story changes with the code, and these no longer show it.
+// Bug 660. A seed's story changes with the code, so the store's own tests show that bug.
 #[test]
 fn a_node_with_lanes_catches_up_after_its_disk_was_full() {
     for story in [13_000_000_142, 13_000_000_147].into_iter().map(run) {

@@ -116,7 +116,7 @@ impl Archiver {
         let (mut kept, now) = (self.kept.lock(), self.reader.shared.folder.disk.now());
         self.link.downloads.sweep(now);
         let stepped = self.due(&kept, now).and_then(|due| match due[..] {
-            [] => Ok(self.make_checkpoint()),
+            [] => Ok(self.seal_if_starved() | self.make_checkpoint()),
             _ => self.move_segments(&due, &mut kept),
         });
         self.limit.lock().is_archive_failing = stepped.is_err();
@@ -161,6 +161,13 @@ impl Archiver {
         });
         let recent = forks.chain(root).chain(loose).map(|at| at.segment);
         recent.filter(|&segment| segment >= state.archived.before).min().unwrap_or(u32::MAX)
+    }
+
+    /// A full disk takes no commit that would seal its last segment, which may be all that is left to move.
+    fn seal_if_starved(&self) -> bool {
+        let end = self.reader.shared.head.lock().synced;
+        let must_seal = self.limit.lock().must_seal(end.offset.into());
+        must_seal && self.writer.upgrade().is_some_and(|writer| writer.lock().seal().is_ok())
     }
 
     /// A sealed segment can move only once a checkpoint covers it. If that has failed, no write may follow

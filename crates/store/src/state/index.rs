@@ -4,7 +4,7 @@
 //! New entries are in memory. Those of sealed segments go to [runs](Run), of which memory has only a
 //! few numbers each. Where several places have a key, the newest counts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -23,14 +23,55 @@ pub struct Index {
     pub frozen: Vec<Arc<Entries>>,
     /// Oldest first.
     pub runs: Arc<[Run]>,
+    /// The fresh entries that the disk has had no room for. No checkpoint takes them.
+    unsaved: BTreeSet<Key>,
+    /// The [size](size_of_entry) of all other entries in memory.
+    bytes: usize,
 }
 
 impl Index {
     pub fn insert(&mut self, key: Key, value: Bytes) {
-        let held = self.fresh.entry(key).or_default();
         // A shred has its header in it, and so is not replaced by that.
-        if key.table != Table::Evidence || value.len() > held.len() {
-            *held = value;
+        let stays = |held: &Bytes| key.table == Table::Evidence && held.len() >= value.len();
+        let value = self.take(&key).filter(stays).unwrap_or(value);
+        self.bytes += size_of_entry(&value);
+        self.fresh.insert(key, value);
+    }
+
+    /// Inserts an entry that stays in memory until [`note_room`](Self::note_room).
+    pub fn insert_unsaved(&mut self, key: Key, value: Bytes) {
+        let is_saved = self.fresh.contains_key(&key) && !self.unsaved.contains(&key);
+        self.insert(key, value);
+        if !is_saved {
+            self.bytes -= size_of_entry(&self.fresh[&key]);
+            self.unsaved.insert(key);
+        }
+    }
+
+    /// Notes that the disk has room for every entry.
+    pub fn note_room(&mut self) {
+        let unsaved = std::mem::take(&mut self.unsaved);
+        self.bytes += unsaved.iter().map(|key| size_of_entry(&self.fresh[key])).sum::<usize>();
+    }
+
+    fn take(&mut self, key: &Key) -> Option<Bytes> {
+        let value = self.fresh.remove(key)?;
+        if !self.unsaved.remove(key) {
+            self.bytes = self.bytes.saturating_sub(size_of_entry(&value));
+        }
+        Some(value)
+    }
+
+    /// At least the bytes of the entries that the next checkpoint writes, in itself and in its run.
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// Puts these runs in the place of the old ones, and of so many of the oldest frozen parts.
+    pub fn replace_runs(&mut self, runs: &[Run], frozen: usize) {
+        self.runs = runs.into();
+        for entries in self.frozen.drain(..frozen) {
+            self.bytes = self.bytes.saturating_sub(entries.values().map(size_of_entry).sum());
         }
     }
 
@@ -39,7 +80,7 @@ impl Index {
         let keys = table.keys(slot..=slot);
         let fresh = Vec::from_iter(self.fresh.range(keys.clone()).map(|(&key, _)| key));
         if !fresh.is_empty() && fresh.iter().all(is_needless) && !self.may_have_older(&keys) {
-            fresh.iter().for_each(|key| _ = self.fresh.remove(key));
+            fresh.iter().for_each(|key| _ = self.take(key));
         }
     }
 
@@ -48,9 +89,16 @@ impl Index {
             || self.runs.iter().any(|run| run.overlaps(keys))
     }
 
-    /// Sets the fresh entries aside for a run, except those that stay.
-    pub fn freeze(&mut self, mut stays: impl FnMut(&Key) -> bool) {
-        let staying = self.fresh.extract_if(.., |key, _| stays(key)).collect();
-        self.frozen.push(Arc::new(std::mem::replace(&mut self.fresh, staying)));
+    /// Sets the fresh entries aside for a run, except those that stay. Returns those, for the checkpoint to carry.
+    pub fn freeze(&mut self, mut stays: impl FnMut(&Key) -> bool) -> Entries {
+        let goes = |key: &Key, _: &mut Bytes| !self.unsaved.contains(key) && !stays(key);
+        self.frozen.push(Arc::new(self.fresh.extract_if(.., goes).collect()));
+        let carried = self.fresh.iter().filter(|(key, _)| !self.unsaved.contains(key));
+        carried.map(|(&key, value)| (key, value.clone())).collect()
     }
+}
+
+/// The bytes of an entry with this value, as a record.
+fn size_of_entry(value: &Bytes) -> usize {
+    48 + value.len()
 }

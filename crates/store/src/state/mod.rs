@@ -21,12 +21,20 @@ use crate::state::index::Index;
 /// root will mostly make needless, while a run would keep them for ever.
 const CARRIED_ENTRIES: usize = 16_384;
 
+/// More than a checkpoint takes for a lane's ends, a fork or a run; for a dropped block or a set of a fork; and for
+/// any other item.
+const LARGE_ITEM: usize = 200;
+const MIDDLE_ITEM: usize = 52;
+const SMALL_ITEM: usize = 16;
+
 #[derive(Debug, Default)]
 pub struct State {
     pub ends: PerLane<Ends>,
     pub forks: BTreeMap<BlockRef, Fork>,
     /// The total length of those blocks.
     pub fork_bytes: u64,
+    /// How many sets they have.
+    fork_sets: usize,
     /// What was dropped, oldest first, each with the slot of its lane's root at that moment.
     pub dropped: VecDeque<(Slot, Dropped)>,
     pub led: LedSlots,
@@ -42,6 +50,8 @@ pub struct State {
     pub index: Index,
     /// The checkpoint of the latest seal, until it is durable. It lacks its runs.
     pub due: Option<Arc<Checkpoint>>,
+    /// What [`checkpoint_bytes`](Self::checkpoint_bytes) was at that seal.
+    due_bytes: usize,
 }
 
 impl State {
@@ -103,6 +113,20 @@ impl State {
         self.ends.values().filter_map(|ends| ends.root).max()
     }
 
+    /// At least the bytes of the next checkpoint and of the entries that it adds to the index, whether it is the one
+    /// that is due or that of a seal now.
+    pub fn checkpoint_bytes(&self) -> usize {
+        // The instructions have a part for each lane too.
+        let large = 4 + 2 * self.ends.values().count() + self.forks.len() + self.index.runs.len();
+        let small = self.unclaimed.len() + self.lost.len() + self.led.ranges().len();
+        let bytes = large * LARGE_ITEM
+            + (self.dropped.len() + self.fork_sets) * MIDDLE_ITEM
+            + small * SMALL_ITEM
+            + self.epochs.values().map(|it| it.pages.len as usize / 2).sum::<usize>()
+            + self.index.bytes();
+        self.due.as_ref().map_or(bytes, |_| bytes.max(self.due_bytes))
+    }
+
     pub fn forks_at(&self, slot: Slot) -> impl Iterator<Item = Link> {
         let [first, last] = [0, u8::MAX].map(|byte| BlockRef { slot, id: BlockId([byte; 32]) });
         self.forks.range(first..=last).map(|(_, fork)| fork.link)
@@ -127,11 +151,15 @@ impl State {
     fn add_fork(&mut self, fork: Fork) {
         self.take_fork(fork.link.info.block);
         self.fork_bytes += u64::from(fork.link.info.len);
+        self.fork_sets += fork.sets.len();
         self.forks.insert(fork.link.info.block, fork);
     }
 
     fn take_fork(&mut self, block: BlockRef) -> Option<Fork> {
-        self.forks.remove(&block).inspect(|fork| self.fork_bytes -= u64::from(fork.link.info.len))
+        self.forks.remove(&block).inspect(|fork| {
+            self.fork_bytes -= u64::from(fork.link.info.len);
+            self.fork_sets -= fork.sets.len();
+        })
     }
 
     fn release(&mut self, block: BlockRef) {
@@ -158,7 +186,7 @@ impl State {
     /// Makes a checkpoint due, which covers the segments before `segment`.
     pub fn seal(&mut self, segment: u32) {
         let (mut places, latest) = (0..CARRIED_ENTRIES, self.latest_root().map(|root| root.slot));
-        self.index.freeze(|key| {
+        let carried = self.index.freeze(|key| {
             let ends = &self.ends[key.slot];
             // A lane that the others have left behind may never be rooted again.
             let is_left_behind =
@@ -181,7 +209,9 @@ impl State {
         records.extend(self.forks.values().cloned().map(Record::Fork));
         records.extend(self.lost.iter().copied().map(Record::Lost));
         records.extend(self.unclaimed.iter().copied().map(Record::Unclaimed));
-        records.extend(self.index.fresh.iter().map(|(&key, it)| Record::Entry(key, it.clone())));
+        records.extend(carried.into_iter().map(|(key, it)| Record::Entry(key, it)));
+        self.due = None;
+        self.due_bytes = self.checkpoint_bytes();
         self.due = Some(Arc::new(Checkpoint { segment, runs: Vec::new(), records }));
     }
 }

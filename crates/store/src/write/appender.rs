@@ -54,6 +54,8 @@ pub struct Appender {
     synced: Cursor,
     /// The offset up to which the segment has its space.
     allocated: u64,
+    /// Whether it may have space beyond that.
+    may_have_more: bool,
     /// The offset up to which the segment may have something else than zeros after `end`.
     dirty: u64,
     /// The last frame of a commit that has failed, until its record pages have been erased.
@@ -81,6 +83,7 @@ impl Appender {
             end,
             synced: end,
             allocated: end.at.offset.into(),
+            may_have_more: true,
             dirty,
             unconfirmed: None,
             data,
@@ -105,10 +108,15 @@ impl Appender {
         self.data.len() - PAGE + self.records.len()
     }
 
+    /// The bytes of the records that have not been written.
+    pub fn record_bytes(&self) -> usize {
+        self.records.len() + self.claims.len()
+    }
+
     /// The offset at which the next frame would end, with so many more bytes of sets and of records.
     pub fn end_with(&self, data: usize, records: usize) -> u64 {
         let data = self.place_for(data) - PAGE + data;
-        self.end.at.range(frame::size(data, self.records.len() + self.claims.len() + records)).end
+        self.end.at.range(frame::size(data, self.record_bytes() + records)).end
     }
 
     /// The space that the segment is known to have after the next frame.
@@ -131,7 +139,34 @@ impl Appender {
         {
             return Ok(());
         }
-        self.grow_to(end)
+        self.grow_to(end).or_else(|error| match error.is_full_disk() && self.find_space() {
+            true => self.grow_to(end),
+            false => Err(error),
+        })
+    }
+
+    /// Allocates as much as the disk gives, up to offset `end`.
+    pub fn allocate_towards(&mut self, end: u64) {
+        let mut step = end.saturating_sub(self.allocated).next_power_of_two();
+        while self.allocated < end && step >= PAGE as u64 {
+            _ = self.allocate(end.min(self.allocated + step));
+            step /= 2;
+        }
+    }
+
+    /// Looks for space that the segment had before a start or a failed commit, and says whether there is any. A full XFS
+    /// refuses to allocate even that. The length may also be a hole, in a restored copy, so only a write can tell.
+    fn find_space(&mut self) -> bool {
+        let (known, mut found) = (self.allocated, self.allocated);
+        if std::mem::take(&mut self.may_have_more) {
+            let written = self.with_file(|file| {
+                let end = file.size()? / PAGE as u64 * PAGE as u64;
+                write_zeros(file, &mut found, end)
+            });
+            self.may_have_more = written.is_err();
+        }
+        self.allocated = found;
+        found > known
     }
 
     fn grow_to(&mut self, end: u64) -> Result<()> {
@@ -191,10 +226,10 @@ impl Appender {
         self.claims.extend_from_slice(encoded);
     }
 
-    /// The durable frames that are due to be folded into the next one.
-    pub fn take_folds(&mut self, ends_segment: bool) -> Vec<Folded> {
-        let records = self.small.iter().map(|it| it.copy.records.len() + FOLD_OVERHEAD).sum();
-        let (next, end) = (self.end.at.offset, self.end_with(0, records));
+    /// The durable frames that are due to be folded into the next one, which gets so many `more` bytes of other records.
+    pub fn take_folds(&mut self, ends_segment: bool, more: usize) -> Vec<Folded> {
+        let records = self.small.iter().map(|it| it.copy.records.len() + FOLD_OVERHEAD);
+        let (next, end) = (self.end.at.offset, self.end_with(0, more + records.sum::<usize>()));
         self.small.retain(|it| next - it.copy.shape.offset <= REACH && end <= it.least_length);
         let is_far = self.small.first().is_some_and(|it| {
             let distance = next - it.copy.shape.offset;
@@ -271,7 +306,7 @@ impl Appender {
         self.end = self.synced;
         self.small.retain(|it| it.copy.shape.offset < self.end.at.offset);
         // A sync that fails may lose the segment's length too.
-        self.allocated = self.end.at.offset.into();
+        (self.allocated, self.may_have_more) = (self.end.at.offset.into(), true);
         self.clear();
         self.claims.clear();
         // If this fails, the next write tries again.
@@ -294,16 +329,9 @@ impl Appender {
             })?;
             self.unconfirmed = None;
         }
-        let dirty = u64::from(self.end.at.offset)..self.dirty;
-        if !dirty.is_empty() {
-            self.with_file(|file| {
-                let mut zeros = Buffer::default();
-                for offset in dirty.clone().step_by(HUGE_PAGE) {
-                    zeros.resize(HUGE_PAGE.min((dirty.end - offset) as usize));
-                    file.write_at(&zeros, offset)?;
-                }
-                file.sync()
-            })?;
+        let (mut start, end) = (u64::from(self.end.at.offset), self.dirty);
+        if start < end {
+            self.with_file(|file| write_zeros(file, &mut start, end).and_then(|()| file.sync()))?;
         }
         self.dirty = 0;
         Ok(())
@@ -332,4 +360,15 @@ impl Appender {
         file.and_then(|file| work(&**self.file.insert(file)))
             .or_else(|error| Err(error).at(&path()))
     }
+}
+
+/// Writes zeros from `offset` to `end`, and moves `offset` past those that have been written.
+fn write_zeros(file: &dyn DiskFile, offset: &mut u64, end: u64) -> io::Result<()> {
+    let mut zeros = Buffer::default();
+    while *offset < end {
+        zeros.resize(HUGE_PAGE.min((end - *offset) as usize));
+        file.write_at(&zeros, *offset)?;
+        *offset += zeros.len() as u64;
+    }
+    Ok(())
 }

@@ -12,7 +12,7 @@ use kestrel_protocol::EpochSpec;
 use kestrel_shred::{Set, SetId, Slot};
 use parking_lot::Mutex;
 
-use crate::error::{Error, Result};
+use crate::error::Result;
 use crate::format::codec::Codec;
 use crate::format::entry::Key;
 use crate::format::epoch::StoredEpoch;
@@ -27,13 +27,10 @@ use crate::read::shared::{LooseSet, Shared};
 use crate::write::appender::Appender;
 use crate::write::keeper::Keeper;
 use crate::write::limit::Limit;
-use crate::write::room::{Rank, Reserve};
+use crate::write::room::{FOR_ARCHIVING, Rank, Reserve};
 
 /// A start reads a whole segment, and an archive takes one in a call.
 const SEGMENT_BYTES: u64 = 64 << 20;
-
-/// So many segments' worth may wait for a seal or a checkpoint, which is a quarter of a small limit.
-const UNMOVABLE_SEGMENTS: u64 = 4;
 
 /// More than the records that a frame gets without asking for room: a set's `Unclaimed`, and a `Seal`.
 const UNASKED_RECORD_BYTES: usize = 32;
@@ -59,6 +56,8 @@ pub struct Log {
     /// The encoded records of the entries that readers see already. Each commit takes them along,
     /// until one succeeds.
     shown: Vec<u8>,
+    /// So many of the first of those bytes have been given room in this commit. The others wait for a later one.
+    shown_with_room: usize,
 }
 
 impl Log {
@@ -77,21 +76,48 @@ impl Log {
             claimed,
             unwritten,
             shown,
+            shown_with_room: 0,
         }
     }
 
     /// Fails unless a write of this rank may add so many bytes of sets and of records.
     pub fn make_room(&mut self, rank: Rank, data: usize, records: usize) -> Result<()> {
-        let shown =
-            if matches!(rank, Rank::Archiving | Rank::Freeing) { 0 } else { self.shown.len() };
-        let end = self.appender.end_with(data, records + shown + UNASKED_RECORD_BYTES);
-        let [whole, least] =
-            [Rank::Ordinary, rank].map(|it| self.reserve.left_by(it, &self.shared.state.lock()));
+        // What frees the disk does not wait for entries that the disk has no room for.
+        let takes_shown = matches!(rank, Rank::Working | Rank::Ordinary);
+        let shown = if takes_shown { self.shown.len() } else { self.shown_with_room };
+        let records = records + shown + UNASKED_RECORD_BYTES;
+        let end = self.appender.end_with(data, records);
+        let [whole, least] = [Rank::Ordinary, rank].map(|it| self.left_by(it, records));
         // The reserve is drawn on only once the disk has no more to give.
-        match self.appender.allocate(end + whole) {
-            Err(_) if least < whole => self.appender.allocate(end + least),
-            allocated => allocated,
+        let mut allocated = self.appender.allocate(end + whole);
+        if allocated.is_err() && least < whole {
+            allocated = self.appender.allocate(end + least);
         }
+        // An upkeep that is of no use, or that another program has taken a part of, must not hold up a prune.
+        if allocated.is_err()
+            && rank == Rank::Freeing
+            && (self.limit.is_none() || self.appender.room() < self.upkeep(0))
+        {
+            allocated = self.appender.allocate(end + FOR_ARCHIVING);
+        }
+        if allocated.is_ok() && std::mem::replace(&mut self.shown_with_room, shown) < shown {
+            self.shared.state.lock().index.note_room();
+        }
+        allocated
+    }
+
+    /// How much of the reserve a write of this rank must leave, if it has so many bytes of records.
+    fn left_by(&mut self, rank: Rank, records: usize) -> u64 {
+        let upkeep = match rank {
+            Rank::Archiving => 0,
+            Rank::Freeing => self.upkeep(0),
+            _ => self.upkeep(records + self.appender.record_bytes()),
+        };
+        upkeep + self.reserve.left_by(rank, &self.shared.state.lock())
+    }
+
+    fn upkeep(&self, records: usize) -> u64 {
+        self.reserve.upkeep(&self.shared.state.lock(), records)
     }
 
     /// Stages all these records in one frame, or else none of them. A claim must come alone.
@@ -121,7 +147,8 @@ impl Log {
         let key = self.shared.folder.key(Name::Segment(start.segment));
         let (mut epoch, pages) = StoredEpoch::new(spec, &key, start);
         let encoded = Record::Epoch(epoch.clone()).encode();
-        self.make_room(Rank::Ordinary, pages.len(), encoded.len())?;
+        // The next checkpoint repeats the pages.
+        self.make_room(Rank::Ordinary, 2 * pages.len(), encoded.len())?;
         self.appender.push_pages(&pages);
         // A frame is folded only within the segment's present length, which further epochs would pass at once.
         let ahead = (4 * pages.len() as u64).min(REACH.into());
@@ -146,9 +173,6 @@ impl Log {
         {
             return Ok(claimed.stored);
         }
-        if rank == Rank::Ordinary && self.limit.is_some() {
-            self.check_upkeep()?;
-        }
         let padding = self.appender.padding_for(set.data());
         self.make_room(rank, padding + set.data().len(), 0)?;
         let (header, at) = (*set.header(), self.appender.push_data(padding, set.data()));
@@ -162,28 +186,39 @@ impl Log {
         Ok(stored)
     }
 
-    /// Tells the limit if a seal or a checkpoint waits for space, and fails once that has gone on for a few segments.
-    /// Nothing more can move to the archive without those, so they come first for whatever the archiver frees.
-    fn check_upkeep(&mut self) -> Result<()> {
-        let end = self.appender.synced();
-        let unsealed = u64::from(end.offset) / self.segment_bytes.max(1);
-        let seal =
-            if unsealed > 0 { self.prepare_next().err().filter(Error::is_full_disk) } else { None };
-        let Some(error) = seal.or_else(|| self.keeper.starved_checkpoint()) else { return Ok(()) };
-        self.limit.iter().for_each(|limit| limit.lock().note_full_disk());
-        let unmovable = unsealed + u64::from(end.segment - self.shared.head.lock().checkpointed);
-        if unmovable < UNMOVABLE_SEGMENTS { Ok(()) } else { Err(error) }
+    /// Seals the segment, however short it is. If the disk has no room for the next one, that takes the upkeep.
+    pub fn seal(&mut self) -> Result<()> {
+        let next = match self.prepare_next() {
+            Err(error) if error.is_full_disk() => self.lend_reserve(|log, _| log.prepare_next()),
+            prepared => prepared,
+        };
+        next.and_then(|next| self.commit_towards(Some(next)))
     }
 
-    /// Lends the keeper all of the reserve but the archiver's part.
-    pub fn tidy_with_reserve(&mut self) -> Result<()> {
-        let kept = self.reserve.left_by(Rank::Freeing, &self.shared.state.lock());
+    /// Seals a full segment that no commit is coming for, as when it has grown to the largest size that one can have.
+    pub fn seal_if_overdue(&mut self) {
+        if self.is_segment_full()
+            && let Ok(next) = self.prepare_next()
+        {
+            _ = self.commit_towards(Some(next));
+        }
+    }
+
+    /// Gives all of the reserve but the archiver's part back to the file system during `work`, which is told how much that is.
+    fn lend_reserve<T>(&mut self, work: impl FnOnce(&mut Self, u64) -> Result<T>) -> Result<T> {
+        _ = self.make_room(Rank::Archiving, 0, 0);
         let (end, room) = (self.appender.end_with(0, 0), self.appender.room());
-        let tidied = self.appender.shrink_to(end + kept).and_then(|()| self.keeper.tidy());
-        // If a checkpoint has taken some of it, the moves that follow make up for that.
-        _ = self.appender.allocate(end + room);
+        let shrunk = self.appender.shrink_to(end + FOR_ARCHIVING);
+        let result = shrunk.and_then(|()| work(self, room.saturating_sub(FOR_ARCHIVING)));
+        // What the work has taken comes back with the move that follows.
+        self.appender.allocate_towards(end + room);
         self.appender.close();
-        tidied
+        result
+    }
+
+    /// Has the keeper write the checkpoint that is due, in the space of the reserve.
+    pub fn tidy_with_reserve(&mut self) -> Result<()> {
+        self.lend_reserve(|log, lent| log.keeper.tidy_within(lent.saturating_sub(log.upkeep(0))))
     }
 
     /// A loose set that no staged block claims.
@@ -203,7 +238,7 @@ impl Log {
     /// Shows an entry to readers at once, and has the next commit take it along.
     pub fn show(&mut self, key: Key, value: Bytes) {
         Record::Entry(key, value.clone()).put(&mut self.shown);
-        self.shared.state.lock().index.insert(key, value);
+        self.shared.state.lock().index.insert_unsaved(key, value);
     }
 
     /// The size of the entries that are shown and not durable.
@@ -246,36 +281,37 @@ impl Log {
 
     /// Makes everything that is staged durable, or else gives it all up.
     pub fn commit(&mut self) -> Result<()> {
-        // What frees the disk does not wait for entries that the disk has no room for.
-        let takes_shown = self.make_room(Rank::Freeing, 0, self.shown.len()).is_ok();
-        if takes_shown {
-            self.appender.push_records(&self.shown);
-        } else {
+        self.commit_towards(None)
+    }
+
+    /// Commits, and seals the segment if it is full or the `next` one is given.
+    fn commit_towards(&mut self, next: Option<(Tag, u64)>) -> Result<()> {
+        if self.make_room(Rank::Working, 0, 0).is_err() {
             self.make_room(Rank::Archiving, 0, 0).inspect_err(|_| self.give_up())?;
         }
-        let folds = self.appender.take_folds(self.is_segment_full());
+        let folds = self.appender.take_folds(self.is_segment_full(), self.shown.len());
         if !folds.is_empty() {
             // A failure only wastes space.
             _ = self.stage(Rank::Ordinary, folds.into_iter().map(Record::Folded).collect());
         }
+        let shown = std::mem::take(&mut self.shown_with_room);
+        self.appender.push_records(&self.shown[..shown]);
         // While no next segment can be made, this one grows on.
-        let next = self.is_segment_full().then(|| self.prepare_next().ok()).flatten();
+        let next = next.or_else(|| self.is_segment_full().then(|| self.prepare_next().ok())?);
         let syncs_sets_first = self.release_claims();
         if let Some((tag, _)) = next {
             self.stage_unasked(Record::Seal(tag));
         }
         self.appender.commit(syncs_sets_first).inspect_err(|_| self.give_up())?;
         self.note_written();
-        if takes_shown {
-            self.shown.clear();
-        }
+        self.shown.drain(..shown);
         if let Some((_, allocated)) = next {
             let Position { segment, offset } = self.appender.end();
             self.limit.iter().for_each(|limit| limit.lock().note_seal(segment, offset.into()));
             let reserve = self.appender.room();
             self.appender.move_on(allocated);
-            let most = self.reserve.left_by(Rank::Ordinary, &self.shared.state.lock());
-            _ = self.appender.allocate(u64::from(self.appender.end().offset) + reserve.min(most));
+            let most = self.left_by(Rank::Ordinary, 0);
+            self.appender.allocate_towards(self.appender.end_with(0, 0) + reserve.min(most));
         }
         self.take_effect();
         Ok(())
@@ -285,9 +321,7 @@ impl Log {
     /// most of it follows once the seal has freed it. Returns the segment's tag and size.
     fn prepare_next(&mut self) -> Result<(Tag, u64)> {
         let first = Position::first_of(self.appender.end().segment + 1);
-        let [least, most] = [Rank::Freeing, Rank::Ordinary]
-            .map(|it| self.reserve.left_by(it, &self.shared.state.lock()));
-        let reserve = self.appender.room().clamp(least, most);
+        let reserve = self.appender.room().clamp(FOR_ARCHIVING, self.left_by(Rank::Ordinary, 0));
         let tag = self.keeper.ensure_segment(first.segment)?;
         let name = Name::Segment(first.segment);
         let allocate = |bytes: u64| {
@@ -295,7 +329,7 @@ impl Log {
             self.shared.folder.with(name, Access::Update, |file| file.allocate(space.clone()))?;
             Ok((tag, space.end))
         };
-        allocate(reserve).or_else(|_| allocate(least))
+        allocate(reserve).or_else(|_| allocate(FOR_ARCHIVING))
     }
 
     fn take_effect(&mut self) {
@@ -320,6 +354,7 @@ impl Log {
         self.claims.clear();
         self.claimed.clear();
         self.unwritten.clear();
+        self.shown_with_room = 0;
     }
 }
 

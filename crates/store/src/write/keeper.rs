@@ -35,11 +35,9 @@ struct Inner {
     head: Mutex<Head>,
     /// The latest segment that this process has made. One that it found may not be durable.
     made: Mutex<(u32, Tag)>,
-    /// Only runs of fewer pages are merged. A merge needs room for a second copy, so this begins again at 0
-    /// when a checkpoint fails, and doubles with each that succeeds.
+    /// The most pages of old runs that a checkpoint merges. A merge needs room for a second copy, so this begins again
+    /// at 0 when a checkpoint fails, and doubles with each that succeeds.
     merged_pages: Mutex<usize>,
-    /// The error of the last checkpoint, if the disk had no space for it.
-    starved: Mutex<Option<Error>>,
     _lock: Lock,
 }
 
@@ -50,8 +48,7 @@ impl Keeper {
             shared,
             head: head.into(),
             made: (last_segment, Tag::NONE).into(),
-            merged_pages: FULL_RUN_PAGES.into(),
-            starved: None.into(),
+            merged_pages: usize::MAX.into(),
             _lock: lock,
         }))
     }
@@ -65,12 +62,14 @@ impl Keeper {
     pub(crate) fn tidy(&self) -> Result<()> {
         let mut written = self.0.head.lock();
         let results = [self.write_head(&mut written), self.free(), self.write_checkpoint()];
-        *self.0.starved.lock() = results[2].clone().err().filter(Error::is_full_disk);
         results.into_iter().collect::<Result<()>>().and_then(|()| self.write_head(&mut written))
     }
 
-    pub(crate) fn starved_checkpoint(&self) -> Option<Error> {
-        self.0.starved.lock().clone()
+    /// Tidies a disk that has room for the checkpoint, and so many `spare_bytes` for merging runs.
+    pub(crate) fn tidy_within(&self, spare_bytes: u64) -> Result<()> {
+        // Without the least merge, every checkpoint would leave a page that is nearly empty.
+        *self.0.merged_pages.lock() = 1 + spare_bytes as usize / (2 * PAGE);
+        self.tidy().or_else(|_| self.tidy())
     }
 
     fn head(&self) -> Head {
@@ -155,12 +154,11 @@ impl Keeper {
         folder.sync_name(Name::Checkpoint)?;
 
         let mut state = state.lock();
-        state.index.runs = checkpoint.runs.clone().into();
-        state.index.frozen.drain(..frozen.len());
+        state.index.replace_runs(&checkpoint.runs, frozen.len());
         state.due.take_if(|latest| latest.segment == due.segment);
         drop(state);
         head.lock().checkpointed = due.segment;
-        *self.0.merged_pages.lock() = (2 * merged_pages).clamp(2, FULL_RUN_PAGES);
+        *self.0.merged_pages.lock() = merged_pages.saturating_mul(2).max(2);
         // A recovery still has to read the other runs, and removes them itself.
         if self.head().is_recovering { Ok(()) } else { remove_other_runs(folder, &checkpoint.runs) }
     }
@@ -187,7 +185,7 @@ fn add_run(
     folder: &Folder,
     runs: &[Run],
     newer: &[Arc<Entries>],
-    merged_pages: usize,
+    mut merged_pages: usize,
 ) -> Result<Vec<Run>> {
     let mut runs = runs.to_vec();
     let newer = newer.iter().flat_map(|entries| entries.iter().map(|(&key, it)| (key, it.clone())));
@@ -195,10 +193,12 @@ fn add_run(
     let bytes: usize = parts[0].iter().map(|(key, value)| size_of_val(key) + value.len()).sum();
     let mut pages = bytes.div_ceil(PAYLOAD);
     // A run that cannot be read stays as it is.
-    while let Some(run) = runs.last().filter(|it| (it.pages as usize) < merged_pages.min(2 * pages))
+    while let Some(run) =
+        runs.last().filter(|it| (it.pages as usize) < FULL_RUN_PAGES.min(2 * pages))
+        && run.pages as usize <= merged_pages
         && let Ok(older) = run.all_pages(folder).collect::<Result<Vec<_>>>()
     {
-        pages += older.len();
+        (pages, merged_pages) = (pages + older.len(), merged_pages - older.len());
         older.into_iter().for_each(|page| parts.push_front(page));
         runs.pop();
     }

@@ -18,6 +18,11 @@ const SEGMENTS_FOR_BULK: u64 = SHARE / 2;
 /// The witnesses of the sets that repair asks for at once take about this much, and are never put off.
 const WITNESS_BYTES: u64 = 1 << 20;
 
+/// Once a disk has been full, the witnesses that wait for a root may come to this share of it, or to so many bytes. Each
+/// takes five times its size in the checkpoint and the reserve, which no move frees, and catching up needs room too.
+const SHARE_FOR_WITNESSES: u64 = 32;
+const LEAST_FOR_WITNESSES: u64 = 64 << 10;
+
 /// Catching up matters more than the limit, and passes it once nothing has moved for this long. It waits only the
 /// shorter time if the archive fails and live writes have broken the limit already.
 const LONGEST_WAIT: Duration = Duration::from_secs(30);
@@ -49,6 +54,10 @@ pub struct Limit {
     pub is_archive_failing: bool,
     /// What the sealed segments took when the disk last refused a write for want of space.
     pub(crate) ran_out_at: Option<u64>,
+    /// Whether it has done so since the last move.
+    is_starved: bool,
+    /// Whether it ever has.
+    has_been_full: bool,
     /// What the segments before `counted_to` take.
     sealed_bytes: u64,
     counted_to: u32,
@@ -92,18 +101,18 @@ impl Limit {
         if self.waiting_since.is_some() || self.credit > 0 {
             self.credit = (self.credit + (bytes / 2) as i64).min(most as i64);
         }
-        self.waiting_since = None;
+        (self.waiting_since, self.is_starved) = (None, false);
     }
 
     /// Whether the oldest segment must move. One that `is_recent` has the root or a fork, which peers and
-    /// the client will soon read, so even a tiny limit leaves a few blocks' worth of those.
+    /// the client will soon read, so a small limit leaves as many of those as it has room for.
     pub(crate) fn must_move(&self, local_bytes: u64, is_recent: bool) -> bool {
         let kept = if self.space != DiskSpace::Ample {
             0
         } else if self.waiting_since.is_some() {
             self.bytes.saturating_sub(self.headroom().max(SEGMENTS_FOR_BULK * self.segment_bytes()))
         } else {
-            (self.bytes - self.headroom()).max(if is_recent { self.headroom_bytes } else { 0 })
+            (self.bytes - self.headroom()).max(if is_recent { self.headroom() } else { 0 })
         };
         local_bytes > self.ran_out_at.map_or(kept, |bytes| kept.min(bytes / 2))
     }
@@ -122,6 +131,18 @@ impl Limit {
 
     pub(crate) fn note_full_disk(&mut self) {
         self.ran_out_at = Some(self.sealed_bytes);
+        (self.is_starved, self.has_been_full) = (true, true);
+    }
+
+    /// Whether another witness may join so many bytes of entries that wait in the checkpoint.
+    pub(crate) fn admits_witness(&self, waiting_bytes: u64) -> bool {
+        let disk = self.disk_bytes.filter(|_| self.has_been_full);
+        disk.is_none_or(|it| waiting_bytes < (it / SHARE_FOR_WITNESSES).max(LEAST_FOR_WITNESSES))
+    }
+
+    /// Whether a write waits for the space of the last segment, which ends at this offset, if no other can move.
+    pub(crate) fn must_seal(&self, offset: u64) -> bool {
+        self.is_starved && offset >= SEGMENT_BYTES[0]
     }
 
     pub(crate) fn note_seal(&mut self, segment: u32, bytes: u64) {

@@ -2,7 +2,11 @@
 //!
 //! Freeing a disk takes space first. So the last segment is allocated beyond its end, by the
 //! *reserve*, and a write is refused unless it leaves as much of that as its [`Rank`] demands.
+//!
+//! The last segment can move to an archive only once it is sealed and a checkpoint covers it. The reserve's part for
+//! that is the *upkeep*. It grows with the checkpoint, so no write is taken that would leave a full disk without a way out.
 
+use crate::format::page::PAYLOAD;
 use crate::io::buffer::PAGE;
 use crate::state::State;
 
@@ -21,12 +25,23 @@ const FREEING_COMMITS: u64 = 4;
 /// How many more are set aside for the writes that keep a node working.
 const WORKING_COMMITS: u64 = 9;
 
+/// The upkeep has this many small commits' worth for a seal and the next segment's label, and for the last pages of a
+/// checkpoint and of its run.
+const UPKEEP_COMMITS: u64 = 4;
+
+/// What no write may take, since the archiver's record needs it.
+pub const FOR_ARCHIVING: u64 = FREEING_COMMITS / 2 * SMALL_COMMIT;
+
+/// XFS makes no file unless some hundred kilobytes are free. So the upkeep also has this share of the disk, up to so many bytes.
+const FILE_SYSTEM_SHARE: u64 = 256;
+const FILE_SYSTEM_BYTES: u64 = 4 << 20;
+
 /// How much of the reserve a write may take.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Rank {
     /// All of it: the archiver's record, after which whole segments go.
     Archiving,
-    /// All that this does not need: a root or a prune.
+    /// All that this and the upkeep do not need: a root or a prune.
     Freeing,
     /// All that those do not need: the next finalized block.
     Needed,
@@ -41,6 +56,8 @@ pub struct Reserve {
     largest_block: u64,
     /// The most that the forks have taken at once. A node with small blocks sets little aside.
     most_fork_bytes: u64,
+    /// The size of the whole disk, or 0 if that is not known.
+    pub disk_bytes: u64,
 }
 
 impl Reserve {
@@ -53,7 +70,15 @@ impl Reserve {
         self.most_fork_bytes = self.most_fork_bytes.max(state.fork_bytes + u64::from(bytes));
     }
 
-    /// The bytes that a write of this rank must leave.
+    /// The upkeep, once so many more bytes of records have taken effect.
+    pub fn upkeep(&self, state: &State, records: usize) -> u64 {
+        // An entry of a run lies within one page, which can leave a third of it empty.
+        let bytes = state.checkpoint_bytes() + state.index.bytes() / 2 + records / 2 * 3;
+        (UPKEEP_COMMITS + (bytes / PAYLOAD) as u64) * SMALL_COMMIT
+            + (self.disk_bytes / FILE_SYSTEM_SHARE).min(FILE_SYSTEM_BYTES)
+    }
+
+    /// The bytes that a write of this rank must leave, besides the upkeep.
     pub fn left_by(&mut self, rank: Rank, state: &State) -> u64 {
         self.expect(0, state);
         let forks = state.forks.len() as u64;
@@ -63,7 +88,7 @@ impl Reserve {
             + FREEING_COMMITS * SMALL_COMMIT;
         match rank {
             Rank::Archiving => 0,
-            Rank::Freeing => FREEING_COMMITS / 2 * SMALL_COMMIT,
+            Rank::Freeing => FOR_ARCHIVING,
             Rank::Needed => for_freeing,
             Rank::Working => for_freeing + for_blocks,
             Rank::Ordinary => for_freeing + for_blocks + WORKING_COMMITS * SMALL_COMMIT,

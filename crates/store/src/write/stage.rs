@@ -5,16 +5,18 @@
 //! whose block is torn. Nor is an epoch freed by its own commit, which a start would take for torn.
 
 use std::collections::BTreeSet;
+use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use kestrel_protocol::{BlockInfo, Dropped, EpochSpec, Write};
 use kestrel_shred::{BlockRef, PerLane, PublicKey, Set, SetId, Slot};
 
-use crate::error::{Error, Result};
+use crate::error::{At, Error, Result};
 use crate::format::entry::{Key, Table};
 use crate::format::page::PAYLOAD;
 use crate::format::record::{Ends, Link, Manifest, Record, StoredSet};
+use crate::read::lookup::Want;
 use crate::read::reader::Reader;
 use crate::write::commit::Log;
 use crate::write::room::Rank;
@@ -66,7 +68,9 @@ impl Writer {
     pub fn apply(&mut self, writes: &[Write]) -> Vec<Result<()>> {
         self.begin();
         if let Some(limit) = &self.log.limit {
-            self.log.segment_bytes = limit.lock().segment_bytes();
+            let limit = limit.lock();
+            self.log.segment_bytes = limit.segment_bytes();
+            self.log.reserve.disk_bytes = limit.disk_bytes.unwrap_or(0);
         }
         for write in writes {
             let had_room = !self.log.is_segment_full();
@@ -87,6 +91,9 @@ impl Writer {
         }
         self.settle();
         self.write_beyond(WAITING_BYTES);
+        if self.outcomes.iter().any(|it| matches!(it, Err(Error::Io { .. }))) {
+            self.log.seal_if_overdue();
+        }
         self.log.appender.close();
         self.outcomes.drain(..).map(|outcome| outcome.map(drop)).collect()
     }
@@ -97,6 +104,14 @@ impl Writer {
         let appended = self.log.stage(Rank::Archiving, records).and_then(|()| self.log.commit());
         self.log.appender.close();
         appended
+    }
+
+    /// Seals the last segment, so that it can move to the archive.
+    pub fn seal(&mut self) -> Result<()> {
+        self.begin();
+        let sealed = self.log.seal();
+        self.log.appender.close();
+        sealed
     }
 
     /// Finds out whether anything may be written now.
@@ -308,8 +323,30 @@ impl Writer {
     }
 
     fn witness(&mut self, key: Key, value: Bytes) -> Result<Due> {
+        if self.is_needless(key) {
+            return Ok(Due::Now);
+        }
+        let shared = &self.reader.shared;
+        let waiting = shared.state.lock().index.bytes() as u64;
+        if self.log.limit.as_ref().is_some_and(|limit| !limit.lock().admits_witness(waiting)) {
+            return Err(io::Error::other("witnesses have their share of the disk"))
+                .at(&shared.folder.path);
+        }
         self.log.make_room(Rank::Ordinary, 0, PAYLOAD)?;
         self.show(key, value).map(|()| Due::Now)
+    }
+
+    /// Whether a root would have removed this witness, had the disk not refused it until now. The index would keep it for ever.
+    fn is_needless(&self, Key { slot, id, .. }: Key) -> bool {
+        let reader = &self.reader;
+        let has_set = |link: &Link| {
+            reader.is_rooted(link.info.block).unwrap_or(false)
+                && reader.manifest(*link).is_ok_and(|it| it.set(SetId(id)).is_some())
+        };
+        let others = || reader.shared.entries(Table::Evidence.keys(slot..=slot), Want::First(1));
+        self.ends[slot].spans(slot)
+            && reader.links_at(slot).is_ok_and(|links| links.iter().any(has_set))
+            && others().is_ok_and(|it| it.is_empty())
     }
 
     /// A note is shown even if the disk refuses it.

@@ -53,6 +53,11 @@ impl Block {
         Write::Block(self.info, self.sets.iter().map(|set| set.header().id()).collect())
     }
 
+    /// The writes of the next finalized block, which may take the reserve.
+    pub fn final_writes(&self) -> Vec<Write> {
+        self.sets.iter().cloned().map(Write::FinalSet).chain([self.claim()]).collect()
+    }
+
     pub fn writes(&self) -> Vec<Write> {
         [self.set_writes(), vec![self.claim()]].concat()
     }

@@ -5,6 +5,7 @@ use kestrel_shred::Slot;
 
 use crate::blocks::{Block, apply, chain, note, root, witness};
 use crate::folders::{DATA, Decay, Frail, PAGE};
+use crate::recovery::recover;
 
 /// The commits that a leader makes for a block of a slow chain.
 fn commits(block: &Block) -> [Vec<Write>; 4] {
@@ -110,6 +111,6 @@ fn a_copy_that_takes_a_segments_length_first_and_its_bytes_later_lacks_nothing_f
     let (later, segment) = (frail.image(), "/data/segments/0000000000".as_ref());
     for (last, mut copy) in begun.into_iter().enumerate() {
         copy.edit(segment, |bytes| *bytes = later.read(segment)[..bytes.len()].into());
-        assert_eq!(unreadable(&Frail::open(copy), &blocks[..=last]), 0);
+        assert_eq!(unreadable(&recover(copy).0, &blocks[..=last]), 0);
     }
 }

@@ -2,9 +2,10 @@
 
 use kestrel_protocol::{StoreReader, Write};
 use kestrel_shred::Slot;
+use kestrel_testkit::FrailDisk;
 
 use crate::blocks::{Block, SET, SYNC, apply, chain, note, prune, root, witness};
-use crate::folders::{DATA, Frail};
+use crate::folders::{DATA, Frail, try_open};
 
 fn used(frail: &Frail) -> usize {
     frail.image().bytes_under(DATA.as_ref())
@@ -103,4 +104,40 @@ fn signed_slots_do_not_use_up_the_reserve_while_the_disk_has_room() {
     assert!((0..100).all(|slot| lead(&mut frail, slot)));
     frail.disk.machine().is_full = true;
     assert!((100..108).all(|slot| lead(&mut frail, slot)));
+}
+
+// Bug 800.
+#[test]
+fn notes_that_the_disk_has_refused_do_not_keep_the_next_finalized_block_out() {
+    let (mut frail, blocks) = (Frail::new(), chain(0..2, None, 4 * SET));
+    frail.store.keep_reserve(4 * SET);
+    apply(&mut frail.store, &[blocks[0].writes(), vec![root([&blocks[0]])]].concat());
+    fill(&frail);
+    assert!(frail.store.apply(&Vec::from_iter((10..8000).map(note))).pop().unwrap().is_err());
+    apply(&mut frail.store, &[blocks[1].final_writes(), vec![root([&blocks[1]])]].concat());
+}
+
+// Bug 798.
+#[test]
+fn a_restarted_store_finds_its_reserve_on_a_disk_that_allocates_nothing_even_twice() {
+    let (mut frail, block) = (Frail::new(), Block::new(0, None, SET));
+    apply(&mut frail.store, &block.writes());
+    let disk = FrailDisk::new(frail.image());
+    disk.machine().is_full = true;
+    disk.machine().allocates_nothing = true;
+    apply(&mut try_open(&disk).unwrap().0, &[root([&block])]);
+}
+
+// Bug 799.
+#[test]
+fn a_segment_that_can_grow_no_more_is_sealed_once_there_are_inodes_again() {
+    let (mut frail, blocks) = (Frail::new(), chain(0..100, None, SET));
+    let files = frail.image().files().len();
+    frail.disk.machine().most_files = Some(files);
+    frail.disk.machine().largest_file = Some(1 << 20);
+    let writes = |block: &Block| [block.final_writes(), vec![root([block])]].concat();
+    let refused = blocks.iter().find(|it| frail.store.apply(&writes(it)).pop().unwrap().is_err());
+    frail.disk.machine().most_files = None;
+    frail.store.apply(&[Write::Trial(SET)]);
+    apply(&mut frail.store, &[vec![Write::Trial(SET)], writes(refused.unwrap())].concat());
 }

@@ -1,0 +1,84 @@
+//! Whatever has filled a disk during an outage of the archive, the store gets out by itself afterwards.
+
+use kestrel_protocol::Write;
+use kestrel_shred::Slot;
+use kestrel_store::DiskSpace;
+use kestrel_testkit::{ArchiveFault, FrailArchive};
+
+use super::Rig;
+use crate::blocks::{Block, SET, SYNC, chain, note, root, witness};
+use crate::folders::Frail;
+
+fn start(mut frail: Frail, archive: &FrailArchive, capacity: usize) -> Rig {
+    frail.disk.machine().capacity = Some(capacity);
+    frail.store.keep_reserve(SET);
+    Rig::on(frail, archive, capacity as u64 / 2)
+}
+
+// Bugs 660 and 722.
+#[test]
+fn final_blocks_are_taken_again_whatever_has_filled_the_disk_and_goes_on_asking_for_room() {
+    let blocks = chain(0..12, None, SET - 100);
+    let later = chain(100..700, None, 2000);
+    for seed in 0..24 {
+        let (mut random, archive) = (fastrand::Rng::with_seed(seed), FrailArchive::new(1));
+        let (capacity, kinds) = (random.usize(500_000..3_000_000), random.u8(1..16));
+        let mut rig = start(Frail::new(), &archive, capacity);
+        rig.root(&blocks[..1]);
+        let mut others = later.chunks(4).cycle().map(|blocks| {
+            let writes = |it: &Block| {
+                let Slot(slot) = it.info.block.slot;
+                let all = [
+                    vec![witness(&it.sets[0])],
+                    it.writes(),
+                    vec![note(slot)],
+                    vec![Write::Lead(Slot(2 * slot))],
+                ];
+                (0..).zip(all).filter(|(kind, _)| kinds >> kind & 1 == 1).flat_map(|it| it.1)
+            };
+            Vec::from_iter(blocks.iter().flat_map(writes).chain([SYNC]))
+        });
+        archive.shelf().fault = Some(ArchiveFault::Down);
+        for writes in others.by_ref().take(100) {
+            rig.frail.store.apply(&writes);
+            _ = rig.archiver.step();
+        }
+        archive.shelf().fault = None;
+        for block in &blocks[1..] {
+            let is_rooted = (0..20).any(|_| {
+                if random.u8(..8) == 0 {
+                    let image = rig.frail.image().after_power_cut(seed);
+                    rig = start(Frail::open(image), &archive, capacity);
+                }
+                _ = rig.archiver.step();
+                rig.frail.store.apply(&others.next().unwrap());
+                let writes = [block.final_writes(), vec![root([block])]].concat();
+                rig.frail.store.apply(&writes).pop().unwrap().is_ok()
+            });
+            assert!(is_rooted, "seed {seed}: stuck with {:?}", rig.frail.image().files());
+        }
+        rig.restart().assert_reads(&blocks);
+    }
+}
+
+// Bug 722.
+#[test]
+fn witnesses_leave_most_of_a_disk_that_has_been_full_to_the_blocks() {
+    let (capacity, blocks) = (3_000_000, chain(0..600, None, 2000));
+    let mut rig = start(Frail::new(), &FrailArchive::new(1), capacity);
+    rig.archiver.set_disk_space(capacity as u64, DiskSpace::Short);
+    assert!(rig.frail.store.apply(&[Write::Trial(capacity)])[0].is_err());
+    let witnesses = |blocks: &[Block]| {
+        Vec::from_iter(blocks.iter().map(|it| witness(&it.sets[0])).chain([SYNC]))
+    };
+    // Those of the first half come after their roots, and the others wait for theirs.
+    for (part, blocks) in blocks.chunks(20).enumerate() {
+        if part < 15 {
+            rig.root(blocks);
+        }
+        rig.frail.store.apply(&witnesses(blocks));
+        rig.settle();
+    }
+    let used = rig.frail.image().bytes_under("/".as_ref());
+    assert!(used < capacity / 3, "{:?}", rig.frail.image().files());
+}

@@ -1,0 +1,31 @@
+# The way out of a full disk
+
+## The problem
+
+A segment moves to the archive only after a seal, a checkpoint and the record of the move. The reserve held room for the record alone. A minute without the archive
+left real nodes stuck for good: one kind with a last segment of twenty times its size, and one with a checkpoint of megabytes that was due (bugs 660 and 722).
+
+## Options
+
+| option | result |
+| --- | --- |
+| The seal borrows the reserve. | One seed of bug 660 passed, and the other failed: its node could not lead during the outage. |
+| That, but only while the archive works. | The checkpoint starved instead. |
+| Every write yields to a seal or a checkpoint that waits. | The first seed still failed. |
+| Files made ahead of time for the checkpoint and its run. | Not built. Each write would have to grow three files. It would also hold against a program that takes every freed byte, but moves do not help against that either. |
+| **The reserve grows with the next checkpoint, and the archiver spends it.** | Chosen. |
+
+The state keeps a bound on the size of its checkpoint, and each write must leave that much. Only the archiver lends the reserve to a seal or a checkpoint, and only
+if nothing else can move. So an outage does not spend it. The rule by which sets yielded to a starved seal is gone.
+
+## What else it took
+
+- Notes that the disk had refused were charged to the final block, and went into the checkpoint. They now stay in memory until they get room (bug 800).
+- A checkpoint that has failed merges nothing the next time, so on a full disk each would leave a run of one page. A checkpoint in the reserve merges what fits there.
+- With all that, the script of bug 722 still failed: no node was stuck, but two went at 10 to 50 blocks a second, where the chain made 50. The witnesses of the blocks
+  that they lacked had taken whatever the moves freed: a checkpoint of 1.5 MB and its reserve, on a disk of 5 MB. They now get a share.
+- Witnesses that got room only after their blocks were rooted stayed in the index for good, which grew to 2 MB of 10. They are dropped, as the root would have done.
+
+## What is left
+
+The index never moves, so a disk that it fills stays full. A file system with copy on write sets nothing aside.
