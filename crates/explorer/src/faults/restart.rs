@@ -84,6 +84,10 @@ fn lose_late_writes(world: &World, node: usize) {
     }
 }
 
+fn has_segments(image: &Image) -> bool {
+    image.files().keys().any(|path| path.starts_with(BLOCKS))
+}
+
 fn empty_disk(world: &World, node: usize) {
     world.note(node, Weight::Fault, "gets an empty disk".into());
     replace_disk(
@@ -262,6 +266,12 @@ fn recover(world: &World, node: usize) {
     let failure = match copy.recover() {
         Err(LostIdentity(path) | Io { path, .. })
             if path.ends_with("identity") && ruined.contains(&path) =>
+        {
+            return empty_disk(world, node);
+        }
+        // The faults have taken every segment and the checkpoint, and the operator does as the error says.
+        Err(kestrel_node::store::Error::NoSegments(_))
+            if !member.has_moved_any() && !has_segments(&disk.machine().image) =>
         {
             return empty_disk(world, node);
         }
