@@ -31,7 +31,7 @@ pub enum Error {
     )]
     NoRoom,
     #[error(
-        "the copy that an earlier try had left was damaged, and has been removed: migrate again"
+        "the copy did not read back whole, and has been removed: check the disk, and migrate again"
     )]
     DamagedCopy,
     #[error(

@@ -89,7 +89,7 @@ impl Migration {
         Ok(report)
     }
 
-    fn switch_from(&self, old: &OldFolder, progress: impl FnMut(u64, u64)) -> Result<Report> {
+    fn switch_from(&self, old: &OldFolder, mut progress: impl FnMut(u64, u64)) -> Result<Report> {
         let (mut switch, earlier) = Switch::survey(&*self.disk, &self.folder)?;
         let source = Source::read(self, old)?;
         if earlier == Earlier::Stale {
@@ -101,14 +101,16 @@ impl Migration {
             Earlier::Whole => Ok(()),
             _ => switch
                 .note(Earlier::Partial)
-                .and_then(|()| copy::copy(self, &source, &switch.staging, progress)),
+                .and_then(|()| copy::copy(self, &source, &switch.staging, &mut progress)),
         };
         if let Err(error) = copied.and_then(|()| switch.note(Earlier::Whole)) {
             let error = error.of_copy();
             if !error.is_interruption() {
                 switch.discard()?;
             }
-            return Err(error);
+            // An earlier try may have been interrupted while it removed its copy.
+            let is_stale = earlier == Earlier::Partial && matches!(error, Error::DamagedCopy);
+            return if is_stale { self.switch_from(old, progress) } else { Err(error) };
         }
         switch.finish()?;
         let (root, damaged_forks) = (source.state.root(), source.damaged_forks);
