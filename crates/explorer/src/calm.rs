@@ -11,7 +11,7 @@ use kestrel_shred::BlockRef;
 
 use crate::clients::client::{Client, Naming};
 use crate::clients::proposals::{clients, lane_clients};
-use crate::plan::{KEEPER, LIMIT_SLACK_BYTES, ms};
+use crate::plan::{LIMIT_SLACK_BYTES, ms};
 use crate::story::{Checked, Failure, Weight, require};
 use crate::world::World;
 
@@ -243,22 +243,10 @@ async fn stay_idle(world: &Rc<World>) -> Checked {
     }
 }
 
-/// The waits for blocks that nobody need hold, in a lane whose root will never reach them.
-fn endless_waits(world: &World) -> Vec<String> {
-    let is_endless = |block: &BlockRef| {
-        let (ledger, keeper) = (world.ledgers[block.slot].borrow(), &world.nodes[KEEPER]);
-        world.is_stalled(ledger.lane)
-            && ledger.chain.range(block.slot..).next().is_none()
-            && !keeper.models[block.slot].borrow().must_hold(&ledger, *block)
-    };
-    world.versions().into_iter().filter(is_endless).map(|it| Naming::Awaited.describe(it)).collect()
-}
-
 fn is_idle(client: &Client, is_writing: bool) -> [Checked; 3] {
     let world = &client.world;
     let calls = || {
-        let (mut calls, endless) = (client.engine().calls.clone(), endless_waits(world));
-        calls.retain(|call| !endless.contains(call));
+        let calls = client.engine().calls.clone();
         require!(calls.is_empty(), "a call never returns", "{calls:?}");
         Ok(())
     };

@@ -196,13 +196,17 @@ impl Node {
     /// not bring the block, the node fetches it from its peers.
     ///
     /// Nothing shows that an id was made up, so this waits until it is dropped, or until the root has
-    /// reached the id's slot. It then fails as [`Self::block`] does. A block that the slot's leader did
+    /// reached the id's slot. It then fails as [`Self::block`] does. If only another lane's root has reached that slot, it
+    /// fails with [`Error::NotYetKnown`] once its own lane has stood still for 10 s of the wait.
+    ///
+    /// A block that the slot's leader did
     /// not sign never completes; but if the slot has not been opened, the id stands in for the leader. So
     /// check the slot, the parent and the signer in [`BlockReader::info`] before voting. Check the length
     /// too, unless the node has the slot's epoch.
     pub async fn await_block(&self, id: BlockId) -> Result<BlockReader, Error> {
         let block = self.view.by_id(id)?;
-        self.mailer().call(|reply| LedgerCommand::AwaitBlock(block, reply)).await?;
+        let waited = self.mailer().call(|reply| LedgerCommand::AwaitBlock(block, reply)).await;
+        waited.map_err(|it| it.in_slots(self.lanes()))?;
         self.block_by_id(id).await
     }
 
@@ -220,7 +224,9 @@ impl Node {
     ) -> Result<Option<BlockReader>, Error> {
         self.open_slot(slot, leader).await?;
         let wait = |reply| LedgerCommand::AwaitProposal(id.into(), reply);
-        if id.slot() != self.view.place(slot)? || !self.mailer().call(wait).await? {
+        if id.slot() != self.view.place(slot)?
+            || !self.mailer().call(wait).await.map_err(|it| it.in_slots(self.lanes()))?
+        {
             return Ok(None);
         }
         let block = self.block_by_id(id).await?;

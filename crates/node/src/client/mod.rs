@@ -15,6 +15,7 @@ mod open_calls;
 pub(crate) mod publisher;
 pub(crate) mod replay;
 pub(crate) mod rooted_chain;
+pub(crate) mod stopped_lanes;
 pub(crate) mod subscribers;
 pub(crate) mod subscription;
 pub(crate) mod votes;

@@ -9,6 +9,7 @@ use kestrel_protocol::{Event, Protocol, PublishError, Time};
 use kestrel_shred::{BlockRef, Lanes, Slot};
 
 use crate::client::open_calls::OpenCalls;
+use crate::client::stopped_lanes::StoppedLanes;
 use crate::error::Error;
 use crate::reply::Replier;
 
@@ -57,10 +58,15 @@ pub(crate) struct Waiters {
     proposals: OpenCalls<BlockRef, bool>,
     /// The awaited blocks that have been completed in this turn.
     completed: Vec<BlockRef>,
+    stopped_lanes: StoppedLanes,
     blocks: BTreeMap<Slot, Publishing>,
 }
 
 impl Waiters {
+    pub(crate) fn new(protocol: &Protocol) -> Self {
+        Self { stopped_lanes: StoppedLanes::new(protocol), ..Self::default() }
+    }
+
     pub(crate) fn add(&mut self, awaited: Awaited, replier: Replier<()>) {
         self.calls.add(awaited, replier);
     }
@@ -112,7 +118,8 @@ impl Waiters {
     }
 
     /// Answers the calls that were waiting for `event`.
-    pub(crate) fn observe(&mut self, lanes: Lanes, event: &Event) {
+    pub(crate) fn observe(&mut self, now: Time, lanes: Lanes, event: &Event) {
+        self.stopped_lanes.observe(now, lanes, event);
         match *event {
             Event::Ready => self.calls.answer(Awaited::Ready, Ok(())),
             Event::Current => self.calls.answer(Awaited::Current, Ok(())),
@@ -149,7 +156,7 @@ impl Waiters {
             }
         }
         let has_disk_fault = protocol.has_disk_fault();
-        self.calls.poll(now, |call| {
+        self.calls.poll(now, |call, since| {
             let (is_over, awaits_write) = match call {
                 // A lapse that ends within one turn causes no event.
                 Awaited::Ready => (protocol.readiness(now).is_ok(), false),
@@ -160,11 +167,16 @@ impl Waiters {
                 Awaited::Rooted(_) => (false, true),
             };
             let failure = (awaits_write && has_disk_fault).then_some(Err(Error::DiskFault));
-            is_over.then_some(Ok(())).or(failure)
+            is_over.then_some(Ok(())).or(failure).or_else(|| {
+                let Awaited::Block(block) = call else { return None };
+                self.stopped_lanes.end_of_wait(protocol, now, block, since).map(Err)
+            })
         });
-        self.proposals.poll(now, |block| {
+        self.proposals.poll(now, |block, since| {
             let may_count = !protocol.is_outside_rule(block);
-            (!may_count || protocol.await_block(now, block)).then_some(Ok(may_count))
+            (!may_count || protocol.await_block(now, block))
+                .then_some(Ok(may_count))
+                .or_else(|| self.stopped_lanes.end_of_wait(protocol, now, block, since).map(Err))
         });
         if has_disk_fault {
             for (slot, block) in self.blocks.extract_if(.., |_, block| block.sent.is_some()) {

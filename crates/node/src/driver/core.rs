@@ -101,6 +101,7 @@ impl<H: Host> Core<H> {
         let root = |lane| Some(protocol.full()?.root_of(lane)?.slot);
         Self {
             verdicts: PerLane::new(lanes, |lane| Verdicts::new(lanes, root(lane))),
+            waiters: protocol.full().map(Waiters::new).unwrap_or_default(),
             protocol,
             now,
             wall: WallOffset(0),
@@ -111,7 +112,6 @@ impl<H: Host> Core<H> {
             fetches: BTreeMap::new(),
             told_readiness: Ok(()),
             vote_readers: VoteReaders::default(),
-            waiters: Waiters::default(),
             log: EventLog::default(),
             warnings: Warnings::default(),
             stored_bytes: 0,
@@ -216,7 +216,7 @@ impl<H: Host> Core<H> {
         self.count(&event);
         self.log.note(self.now, lanes, &event);
         self.host.observe(self.now, &mut self.protocol, &event);
-        self.waiters.observe(lanes, &event);
+        self.waiters.observe(self.now, lanes, &event);
         if let Some(lane) = lane.filter(|_| self.protocol.full().is_some()) {
             self.verdicts[lane].note(self.protocol.cluster().schedule(), &event);
         }

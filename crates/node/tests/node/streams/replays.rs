@@ -1,4 +1,4 @@
-//! Subscribers that resume after a long time, or in several lanes.
+//! Subscribers that resume after a long time, and lanes that have stopped.
 
 use std::collections::BTreeSet;
 
@@ -119,6 +119,25 @@ fn the_missing_slots_of_a_dead_lane_hold_back_only_that_lanes_next_block() {
             }
         }
         assert!(missing.into_iter().eq(1..=3000));
+        Ok(())
+    });
+}
+
+// Bug 720.
+#[test]
+fn a_wait_in_a_stopped_lane_ends_only_if_another_lane_has_reached_its_slot() {
+    let (_rig, node) = under_consensus(2);
+    run(async {
+        decide(&node, 0, 10).await?;
+        let absent = |slot| BlockRef::made_up(node.lanes().place(Slot(slot), Lane(1)), 1).id;
+        let limit = std::time::Duration::from_secs(30);
+        tokio::select! {
+            biased;
+            _ = node.await_block(absent(11)) => panic!("no root has reached that slot"),
+            ended = tokio::time::timeout(limit, node.await_block(absent(10))) => {
+                assert_eq!(ended.expect("the wait ends").err(), Some(Error::NotYetKnown(Slot(10))));
+            }
+        }
         Ok(())
     });
 }
