@@ -40,9 +40,11 @@ impl Client {
                 model.stored.ask_start(start);
             }
         }
+        let is_behind = |(client, &tip): (Client, _)| tip < client.model().stored.root;
+        // A cut that is before the root in any lane replaces no start.
+        let is_start = claim == Claim::Start && !self.in_each_lane().zip(cut).any(is_behind);
         let answer = self.call_with(cut, claim).await;
-        let check =
-            if claim == Claim::Start { NodeModel::check_start } else { NodeModel::check_root };
+        let check = if is_start { NodeModel::check_start } else { NodeModel::check_root };
         let checks = Vec::from_iter(self.in_each_lane().zip(cut).filter_map(|(client, &tip)| {
             Some(check(&mut client.model(), &client.ledger(), self.world.now(), tip?, &answer))
         }));
