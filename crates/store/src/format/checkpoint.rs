@@ -27,7 +27,9 @@ type Numbering = (u32, u32);
 impl Checkpoint {
     /// Writes the file that a rename can then make the checkpoint.
     pub fn prepare(&self, folder: &Folder) -> Result<()> {
-        let (bytes, key) = (self.encode(), folder.key(Name::Checkpoint));
+        let short =
+            Self { records: with_lost_ranges(&self.records), runs: self.runs.clone(), ..*self };
+        let (bytes, key) = (short.encode(), folder.key(Name::Checkpoint));
         let parts = bytes.chunks(PAYLOAD - size_of::<Numbering>());
         let count = parts.len() as u32;
         let pages = (0_u32..).zip(parts);
@@ -42,7 +44,8 @@ impl Checkpoint {
 
     pub fn load_from(folder: &Folder, name: Name) -> Result<Self> {
         let unknown = || Error::UnknownRecord(folder.path_of(name));
-        Self::decode(&Self::parts(folder, name)?.concat()).ok_or_else(unknown)
+        let short = Self::decode(&Self::parts(folder, name)?.concat()).ok_or_else(unknown)?;
+        Ok(Self { records: without_lost_ranges(short.records), ..short })
     }
 
     /// What each page has of the checkpoint's encoding.
@@ -63,4 +66,26 @@ impl Checkpoint {
         }
         parts.into_iter().collect::<Option<Vec<_>>>().filter(|it| !it.is_empty()).ok_or(error)
     }
+}
+
+/// A lost archive takes millions of segments with it. So the file has a range of lost ones as its last, and then its first.
+fn with_lost_ranges(records: &[Record]) -> Vec<Record> {
+    let ranges = records
+        .chunk_by(|a, b| matches!((a, b), (&Record::Lost(a), &Record::Lost(b)) if a + 1 == b));
+    let ends = ranges.flat_map(|range| range[1..].last().into_iter().chain(range.first()));
+    ends.cloned().collect()
+}
+
+fn without_lost_ranges(short: Vec<Record>) -> Vec<Record> {
+    let mut records = Vec::new();
+    for record in short {
+        match (records.last(), record) {
+            (Some(&Record::Lost(last)), Record::Lost(first)) if first < last => {
+                records.pop();
+                records.extend((first..=last).map(Record::Lost));
+            }
+            (_, record) => records.push(record),
+        }
+    }
+    records
 }

@@ -105,7 +105,7 @@ impl Recovery {
     }
 
     /// Has the recovery keep the segments within so many bytes while it copies in the blocks that other copies of the
-    /// folder have left in the archive. Without a limit it writes nothing to the archive.
+    /// folder have left in the archive. By default they all stay in the folder.
     pub fn set_local_limit(&mut self, bytes: u64) {
         self.local_limit = bytes;
     }

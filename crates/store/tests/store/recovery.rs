@@ -352,3 +352,21 @@ fn a_folder_without_its_directories_has_room_for_a_recovery() {
     std::fs::remove_dir_all(folder.path().join("segments")).unwrap();
     assert!(Recovery::open(Arc::new(OsDisk), folder.path()).unwrap().has_room().unwrap());
 }
+
+// Bug 902.
+#[test]
+fn a_checkpoint_does_not_grow_with_a_run_of_lost_segments() {
+    let mut frail = Frail::new();
+    frail.store.set_segment_bytes(1);
+    (0..40).for_each(|_| apply(&mut frail.store, &[Write::Lead(Slot(1))]));
+    let [few, many] = [3, 30].map(|count| {
+        let (mut image, all) = (frail.image(), segments(&frail.image()));
+        let lost = [&all[1..2], &all[3..3 + count], &all[35..37]].concat();
+        lost.iter().for_each(|segment| image.lose(segment));
+        let (image, report) = recovered_image(recovered_image(image).0);
+        assert_eq!(report.incomplete, lost);
+        // A page has the length of its payload after its MAC.
+        image.read("/data/checkpoint".as_ref())[16..18].to_vec()
+    });
+    assert_eq!(few, many);
+}
