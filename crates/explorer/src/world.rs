@@ -286,16 +286,17 @@ impl World {
             return;
         };
         machine.keep_room_for_blocks(archiving.limit_bytes + LIMIT_SLACK_BYTES);
-        let (before, bytes_before) = (machine.snapshot(), machine.block_bytes());
+        let before = machine.snapshot();
         let process = machine.process.as_mut().expect("the node is up");
         let Some(rest) = process.node.archive() else { return };
         let took = ms(self.draw(1..=machine.latency.archive_ms));
         process.rest(Thread::Archiver, self.now(), rest + took);
-        if machine.has_crashed() || machine.block_bytes() == bytes_before {
+        let (old_files, files) = (before.disk.machine().image.files(), machine.image().files());
+        if machine.has_crashed() || old_files.keys().all(|file| files.contains_key(file)) {
             return;
         }
-        let (after, files) = (machine.snapshot(), machine.image().files());
-        let (old_files, places) = (before.disk.machine().image.files(), after.places());
+        let after = machine.snapshot();
+        let places = after.places();
         let (read_before, read) = (before.blocks(), after.blocks());
         for (block, old_places) in before.places() {
             let has_gone =
