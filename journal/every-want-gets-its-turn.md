@@ -17,3 +17,6 @@ Only the chosen ones were built. The others were rejected by calculation.
 | **Give doubtful blocks half of the pace and what is left over, longest wait first.** | Chosen. It holds on any link, and changes nothing while the pace is idle. |
 
 A request that waited over 2 s for the pace used to lose its record, and would so have counted as new again and again. It now keeps it.
+
+The first tests passed without the fix, since the peers' tips had already brought their blocks. Once mended, they failed with it too: a true block took 3.1 s beside 900 absent ones.
+Each request also asked for 64 ancestors' headers, for which a peer charges in advance. Beyond 16 doubtful blocks, a request now asks for one block's headers alone.

@@ -62,3 +62,4 @@ An independent tester attacked the fix on real processes at `0a00b62`, and found
 Once the trail followed [one chain](../one-chain-of-roots.md), a right root was not fetched if wrong ones were named after it. Now, while no header of the latest root has come for 1 s,
 16 other waiting roots a second are asked for their headers (`chain/finality/probes.rs`). One that exists goes on the trail. Three tests in `wrong_roots.rs` no longer name
 the right root again, and have their first names back. The script that showed it goes on to show [105](105-a-mistyped-root-stays.md), and is listed under that number.
+Those three pass without the probes too, since they name the right root first. `a_right_root_that_no_peer_tells_of_is_found_although_wrong_ones_were_named_first_and_last` fails without them.

@@ -6,6 +6,6 @@
 
 **Fix.** 64 are asked for at a time, in a rota. See [the design](../every-want-gets-its-turn.md).
 
-**Tests.** `thousands_of_made_up_parents_cost_few_requests_and_hold_up_no_true_one`, and `just bugs -k 820`.
+**Tests.** `a_thousand_made_up_parents_cost_few_requests_and_hold_up_no_true_one`, and `just bugs -k 820`.
 
 **Cost.** A true parent that did not come during its turn waits about a second for each made-up one, unless a new descendant comes or the client names or awaits one.

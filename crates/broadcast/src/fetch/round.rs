@@ -38,6 +38,10 @@ pub(super) const REFUSALS_FOR_SKIPPED: u32 = 6;
 /// While a long slot runs, or the trees still deliver, the block may yet come. So those refusals count for only this long.
 const TAIL_PERIOD: Duration = ms(400);
 
+/// Beyond so many doubtful blocks, their ancestors' headers are not asked for with their own. A peer charges for those
+/// reads in advance, and this node's budget there must last for other blocks too.
+const FEW_DOUBTFUL: usize = 16;
+
 /// The passes of a round, in order.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Pass {
@@ -90,7 +94,7 @@ pub(super) struct Round<'a> {
     visited: usize,
     pass: Pass,
     /// The doubtful blocks. The one that has waited longest since its request is first, or else the newest.
-    doubtful: Vec<&'a Want>,
+    doubtful: Vec<Want>,
     /// The overdue places of which no shred has come, as far as this pass has got.
     unseen: Vec<Slot>,
     /// Whether a walk has stopped at a hopeless set.
@@ -129,9 +133,7 @@ impl<'a> Round<'a> {
     /// Sends the requests that are due.
     pub(super) fn run(mut self) -> Summary {
         let wants = self.plan.wants.iter();
-        let mut doubtful = Vec::from_iter(wants.clone().filter(|want| self.is_doubtful(want)));
-        doubtful.sort_by_cached_key(|want| (self.sent_at(want), Reverse(want.named_at)));
-        self.doubtful = doubtful;
+        self.doubtful = self.line_up_doubtful();
         if wants.clone().any(|want| want.class == Class::Bulk) {
             self.named();
             self.unnamed();
@@ -140,7 +142,7 @@ impl<'a> Round<'a> {
         self.named();
         self.unnamed();
         self.pass = Pass::Leftover;
-        std::mem::take(&mut self.doubtful).into_iter().for_each(|want| self.block(want));
+        std::mem::take(&mut self.doubtful).into_iter().for_each(|want| self.block(&want));
         let last_in_line = wants.filter(|want| want.is_last_in_line);
         if self.held_back || last_in_line.clone().any(|want| !want.trust.is_named()) {
             self.window = self.window.min(WINDOW / 3);
@@ -173,6 +175,16 @@ impl<'a> Round<'a> {
         want.trust == Trust::Asked
             && (self.catalogue.find(self.assembly, last).is_none()
                 || self.requests.is_hopeless(RequestKey::Shreds(last.slot, last.set)))
+    }
+
+    fn line_up_doubtful(&self) -> Vec<Want> {
+        let wants = self.plan.wants.iter().copied();
+        let mut doubtful = Vec::from_iter(wants.filter(|want| self.is_doubtful(want)));
+        doubtful.sort_by_cached_key(|want| (self.sent_at(want), Reverse(want.named_at)));
+        if doubtful.len() > FEW_DOUBTFUL {
+            doubtful.iter_mut().for_each(|want| want.headers_from = want.block.slot);
+        }
+        doubtful
     }
 
     /// When the last set of a block, or its header, was last asked for.

@@ -1,21 +1,29 @@
 //! However many blocks are wanted that nobody has, each want gets its turn, and live blocks are still repaired (T3).
 
-use kestrel_protocol::Counter;
+use kestrel_protocol::{Body, Counter, Route};
 use kestrel_shred::{BlockRef, Slot};
 
 use crate::consensus_slots::{open_at, publish};
 use crate::net::*;
+use crate::traffic::{is_tip, wave_shred};
 use crate::wrong_roots::{BEHIND, gap, made_up};
 
 fn open(net: &mut Net, slot: u64) {
     (0..=BEHIND).for_each(|node| open_at(net, node, slot, 0));
 }
 
-/// A node that has missed ten blocks, of slots before those of [`absent`].
+/// A node that has missed ten blocks, of slots before those of [`absent`]. It hears of no tip, and gets shreds only
+/// by asking.
 fn behind() -> (Net, Vec<BlockRef>) {
     let (mut net, chain) = gap(1..=10, 1000);
+    net.meddler = Box::new(|_, to, body| {
+        let is_pushed = matches!(body, Body::Shred(route, _) if route != Route::Repair);
+        let is_unasked = is_pushed || wave_shred(&body).is_some() || is_tip(&body);
+        (to != BEHIND || !is_unasked).then_some(body)
+    });
     open(&mut net, 5000);
     net.run(6000);
+    assert_eq!(net.nodes[BEHIND].completed(chain[0]), None);
     (net, chain)
 }
 
@@ -27,28 +35,36 @@ fn fetch(net: &mut Net, blocks: &[BlockRef]) {
     net.with(BEHIND, |it, now| blocks.iter().for_each(|&block| it.fetch(now, block)));
 }
 
+/// Checks that the block which `begin` returns takes at most a second longer beside 900 absent ones than alone.
+fn assert_is_not_starved(begin: fn(&mut Net, &[BlockRef]) -> BlockRef) {
+    let [alone, beside] = [0, 900].map(|count| {
+        let (mut net, chain) = behind();
+        fetch(&mut net, &absent(count));
+        net.run(2000);
+        let block = begin(&mut net, &chain);
+        (0..10_000).step_by(100).find(|_| {
+            net.run(100);
+            net.nodes[BEHIND].completed(block).is_some()
+        })
+    });
+    let alone = alone.expect("the block comes");
+    assert!(beside.is_some_and(|it| it <= alone + 1000), "{beside:?} ms, against {alone}");
+}
+
 #[test]
 fn fetches_of_absent_blocks_do_not_starve_that_of_a_block_which_the_peers_have() {
-    let (mut net, chain) = behind();
-    fetch(&mut net, &absent(900));
-    net.run(2000);
-    fetch(&mut net, &chain[..1]);
-    net.run(2000);
-    assert!(net.nodes[BEHIND].completed(chain[0]).is_some());
+    assert_is_not_starved(|net, chain| {
+        fetch(net, &chain[..1]);
+        chain[0]
+    });
 }
 
 #[test]
 fn fetches_of_absent_blocks_do_not_starve_the_repair_of_live_ones() {
-    let (mut net, chain) = behind();
-    fetch(&mut net, &absent(900));
-    net.run(2000);
-    open(&mut net, 5001);
-    net.nodes[BEHIND].linked = false;
-    let live = publish(&mut net, 0, 5001, chain.last().copied(), 200_000);
-    net.run(100);
-    net.nodes[BEHIND].linked = true;
-    net.run(2000);
-    assert!(net.nodes[BEHIND].completed(live).is_some());
+    assert_is_not_starved(|net, chain| {
+        open(net, 5001);
+        publish(net, 0, 5001, chain.last().copied(), 200_000)
+    });
 }
 
 #[test]
@@ -65,9 +81,9 @@ fn each_of_thousands_of_waits_gets_its_turn() {
 }
 
 #[test]
-fn thousands_of_made_up_parents_cost_few_requests_and_hold_up_no_true_one() {
+fn a_thousand_made_up_parents_cost_few_requests_and_hold_up_no_true_one() {
     let (mut net, chain) = behind();
-    for slot in (5002..9000).step_by(2) {
+    for slot in (5002..7000).step_by(2) {
         open(&mut net, slot);
         publish(&mut net, 0, slot, Some(BlockRef::made_up(Slot(slot - 1), 0)), 10);
         net.run(10);

@@ -58,6 +58,10 @@ pub fn is_status(body: &Body) -> bool {
     status_in(body).is_some()
 }
 
+pub fn is_tip(body: &Body) -> bool {
+    matches!(message(body), Some(Message::Tip(..)))
+}
+
 pub fn is_push(body: &Body) -> bool {
     matches!(body, Body::Shred(Route::Push, _))
 }

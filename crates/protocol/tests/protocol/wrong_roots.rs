@@ -7,7 +7,7 @@ use kestrel_shred::{BlockRef, Slot};
 
 use crate::consensus_slots::{launch, open_at, publish};
 use crate::net::*;
-use crate::traffic::message;
+use crate::traffic::{is_tip, message};
 
 pub const BEHIND: usize = 3;
 
@@ -89,6 +89,14 @@ fn a_right_root_is_found_between_wrong_ones_that_were_named_after_it() {
 #[test]
 fn a_right_root_is_found_between_wrong_ones_on_a_slow_link() {
     assert_found_between_wrong_ones(100);
+}
+
+#[test]
+fn a_right_root_that_no_peer_tells_of_is_found_although_wrong_ones_were_named_first_and_last() {
+    let (mut net, chain) = gap(120..125, 1000);
+    net.meddler = Box::new(|_, _, body| (!is_tip(&body)).then_some(body));
+    name(&mut net, &[made_up(130..180), vec![chain[4]], made_up(180..230)].concat());
+    assert_reaches(&mut net, chain[4], 15_000);
 }
 
 #[test]
