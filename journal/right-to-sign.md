@@ -30,7 +30,7 @@ Its signer is a model, so the files of `kestrel sign` are tested only by their o
 | bug | case | why it is open |
 | --- | --- | --- |
 | 893 | A handover is interrupted, a third host is forced without asking the old one, and the first command is then run again. | Both hosts hold exactly what they would hold without the force, and there the repeat must succeed. |
-| 894 | A key has moved, and a spare's signer is started on the copy that was left behind. | That copy is unchanged, and looks like a signer's machine that has restarted while the validator is dead. There the fence must work. |
+| 894 | A key has moved, and a spare's signer is started on the copy that was left behind. | A bid names the validator's latest slot that the spare has seen, and a record that lacks it refuses. Until the spare's process has seen such a block, the copy looks like a signer's machine that has restarted while the validator is dead. There the fence must work. |
 | 895 | A signer's backup from `f09f8360` is restored without its files' times. | It has no stamp, and looks like the upgrade itself. Refusing it would stop every signer at the upgrade. |
 | 945 | Signers of two releases share a record. | The older cannot read a stamp. Nothing is signed twice, and the changelog says to upgrade them together. Keeping the stamp in a second file was not tried. |
 | 949 | `--now` under a slow clock, on a wiped validator that has all the stake. | It has no peer to ask. Refusing would end `--now` for every ledger of one validator. Asking followers was not tried. |

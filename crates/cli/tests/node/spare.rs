@@ -279,6 +279,21 @@ async fn a_signer_on_another_copy_of_the_key_does_not_claim_to_fence_the_validat
     hosts.publish(SPARE, 7).await;
 }
 
+// Bug 894.
+#[tokio::test]
+async fn a_copy_of_the_key_that_has_missed_one_of_the_validators_blocks_does_not_claim_to_fence_it()
+{
+    let hosts = Hosts::launch(1, true).await;
+    hosts.copy_key("moved", true);
+    hosts.start_signer_in("moved", OLD).await;
+    let (block, spare) = (hosts.publish(OLD, 6).await, hosts.client(SPARE).await);
+    for slot in [6, 7] {
+        spare.open_slot(Slot(slot), hosts.key()).await.unwrap();
+    }
+    patiently(spare.await_block(block.id)).await.unwrap();
+    hosts.at(SPARE, "take-over").says(1, "another copy of the key");
+}
+
 // Bugs 815 and 816. A record that has lost the term learns it from the host that holds it.
 #[tokio::test]
 async fn the_term_goes_on_after_the_signers_have_moved() {

@@ -20,11 +20,14 @@ impl<H: Host> Core<H> {
             Event::Equivocation(proof) => (proof.slot(), proof.signer(), true),
             _ => return,
         };
+        let slot = self.protocol.cluster().lanes().slot_of(place);
+        if signer == self.signing.tenure.host.validator.key && !is_twice {
+            self.signing.tenure.witness(slot);
+        }
         if signer == self.protocol.keys().key
             && let Some(is_own) = self.protocol.broadcast().may_have_signed(&self.protocol, place)
             && (is_twice || !is_own)
         {
-            let slot = self.protocol.cluster().lanes().slot_of(place);
             if is_twice || !self.signing.can_be_fenced() {
                 self.stop_signing(|| format!("another node has signed slot {slot} with it"));
             } else if self.signing.stopped_by.is_none() {

@@ -33,6 +33,8 @@ pub(crate) struct Tenure {
     is_saved: bool,
     /// The monotonic time at which this process entered its term, or started.
     since: Time,
+    /// The slot after the highest in which this process has seen a block of the validator.
+    seen_floor: Slot,
 }
 
 impl Tenure {
@@ -47,7 +49,14 @@ impl Tenure {
         let (logged, had_record) = logged.unzip();
         let recalled = record.recall(logged, had_record == Some(true));
         let memory = recalled.unwrap_or_else(|| Memory::new(logged, true));
-        let mut this = Self { host: host.into(), memory, record, is_saved: false, since: now };
+        let mut this = Self {
+            host: host.into(),
+            memory,
+            record,
+            is_saved: false,
+            since: now,
+            seen_floor: Slot(0),
+        };
         // A record that cannot be read now may be readable at the next start, and so is left alone.
         if recalled.is_some_and(|it| it.term.is_some()) {
             // A failure is logged, and the data folder still has the term.
@@ -113,12 +122,17 @@ impl Tenure {
         self.remember(self.memory)
     }
 
+    /// Notes that the validator has signed `slot`. A bid tells the signer, whose record is stale if it lacks that.
+    pub(crate) fn witness(&mut self, slot: Slot) {
+        self.seen_floor = self.seen_floor.max(slot.next());
+    }
+
     pub(crate) fn bid(&mut self, made_at: Time) -> Result<Claim, TakeoverError> {
         let holder = self.host.spare_key().ok_or(TakeoverError::NoSpareKey)?;
         let (seen, process) = (self.number(), self.host.process);
         let number = seen.saturating_add((!self.is_validator()).into());
         let memory = self.try_record().map_or(0, |()| self.memory.id);
-        let term = Term { number, holder, floor: Slot(0) };
+        let term = Term { number, holder, floor: self.seen_floor };
         Ok(Claim { term, seen, made_at, memory, process, is_handed_over: false })
     }
 

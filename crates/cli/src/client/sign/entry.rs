@@ -91,8 +91,11 @@ impl Entry {
 
     /// The latest term, with a floor above all that has been signed by now.
     pub(super) fn latest_term(&self) -> Option<Term> {
-        let floor = self.highest.map_or(Slot(0), Slot::next);
-        self.term.map(|(number, holder)| Term { number, holder, floor })
+        self.term.map(|(number, holder)| Term { number, holder, floor: self.floor() })
+    }
+
+    fn floor(&self) -> Slot {
+        self.highest.map_or(Slot(0), Slot::next)
     }
 
     /// Fails if a host other than the one with this spare key has taken over.
@@ -117,6 +120,11 @@ impl Entry {
                 old_host_has_stopped || (self.has_served && claim.number - 1 == number),
                 "the validator has had no signer on this copy of the key, so that cannot fence it; start one \
                  there, or run `kestrel take-over` with --from, or with --force if that host is off for good"
+            );
+            ensure!(
+                old_host_has_stopped || claim.floor <= self.floor(),
+                "the validator has signed a later slot than this record knows of, so its signer has another \
+                 copy of the key; start this one there, or run `kestrel take-over` with --from or --force"
             );
         }
         self.enter(claim);
