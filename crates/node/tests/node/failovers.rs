@@ -19,6 +19,7 @@ use crate::rig::*;
 
 const HOSTS: usize = 3;
 const STEPS: usize = 50;
+const BACK_UP: [(&str, &str); 2] = [("", ".backup"), (".terms", ".old-terms")];
 
 /// The record of a signer that the hosts share. It only fences, and so would sign a slot again for the term's holder.
 #[derive(Default)]
@@ -196,7 +197,7 @@ impl Search {
         let mut recent =
             |all: &[(usize, Ticket)]| random.choice(&all[all.len().saturating_sub(4)..]).cloned();
         match (kind, recent(&self.bids), recent(&self.answers)) {
-            (0, ..) => self.restart(host, &[("", ".backup"), (".terms", ".old-terms")]).await?,
+            (0, ..) => self.restart(host, &BACK_UP).await?,
             (1, ..) => self.restart(host, &[(".none", "")]).await?,
             (2, ..) => self.restart(host, &[(".backup", "")]).await?,
             (3, ..) => self.restart(host, &[(".backup", ""), (".old-terms", ".terms")]).await?,
@@ -209,6 +210,10 @@ impl Search {
             _ => {
                 self.fail_over(host).await?;
                 assert_eq!(self.sign().await?, Some(host), "the failover has not worked");
+                // The backups that can do harm are those of the validator.
+                if kind % 2 == 0 {
+                    self.restart(host, &BACK_UP).await?;
+                }
             }
         }
         self.sign().await.map(drop)

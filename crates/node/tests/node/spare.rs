@@ -502,6 +502,8 @@ fn a_term_from_a_release_that_kept_no_record_counts_until_its_new_record_is_lost
         store(rig, SPARE, &[Write::Instructions(instructions)]);
         let spare = start(config(rig, SPARE)).await?;
         assert!(!spare.status().await?.stands_by);
+        // No host signs without this call, which returns once the log knows of the record.
+        spare.allow_signing_from(Slot(0)).await?;
         std::fs::remove_dir_all(folder.with_added_extension("terms")).unwrap();
         assert!(hosts.restart(&spare, SPARE).await?.status().await?.stands_by);
         Ok(())
