@@ -1,7 +1,9 @@
 # Bug 863: an own block is not stored
 
-**Seen** on real processes at `f09f8360`, by an independent test of the clients. With 16 lanes, a leader that opens over 1,024 later slots while it streams drops its own block, and blames its disk.
+**Found** on real processes by an independent test of the clients. With 16 lanes, a leader that opened over 1,024 later slots while it streamed dropped its own block, and blamed its disk.
 
-**Cause,** by reading: `Openings::open` evicts the lowest slot although it is live.
+**Cause.** The table of openings evicted its lowest slot although that was live.
 
-**Open,** with no marked test yet.
+**Fix.** A lane's table grows beyond its share while its lowest slot is live, up to the 16,384 of a single lane. It would take more openings than that within 4 s to lose a live slot.
+
+**Test.** `a_slot_is_remembered_for_as_long_as_it_is_live`.

@@ -69,7 +69,9 @@ impl Partial {
 
 /// Whether an epoch with these slots goes beyond those of `cluster`.
 pub(crate) fn is_news(cluster: &Cluster, first: Slot, last: Slot) -> bool {
-    first >= cluster.kept_from() && !cluster.governs_slot(last)
+    // A fixed set governs every slot, and must still be given the epoch so that it can say why it refuses.
+    let ends_fixed_set = cluster.is_fixed() && last != EpochSpec::NO_END;
+    first >= cluster.kept_from() && (!cluster.governs_slot(last) || ends_fixed_set)
 }
 
 /// The first slot of each gap after an epoch of `cluster`, of which `names` cannot tell whether the upstream has it.

@@ -59,7 +59,7 @@ struct Opened {
 #[derive(Clone, Debug, Default)]
 pub struct Openings {
     capacity: usize,
-    /// At most `capacity`.
+    /// At most `capacity`, or up to [`REMEMBERED_SLOTS`] while the lowest is live.
     slots: BTreeMap<Slot, Opened>,
     /// Those of them that were still live when a slot was last passed.
     recent: BTreeSet<Slot>,
@@ -88,7 +88,7 @@ impl Openings {
         let times = SlotTimes { opened: now, start: now, passed };
         self.pass(now, slot);
         // Room is made first, so that even the lowest slot is remembered while its opening takes effect.
-        if self.slots.len() == self.capacity
+        while self.is_full()
             && let Some((lowest, Opened { times, .. })) = self.slots.pop_first()
         {
             self.forget(now, lowest, times.opened);
@@ -96,6 +96,11 @@ impl Openings {
         self.recent.insert(slot);
         self.slots.insert(slot, Opened { times, leader, has_block_begun: false });
         true
+    }
+
+    fn is_full(&self) -> bool {
+        let is_lowest_live = self.recent.first() == self.slots.keys().next();
+        self.slots.len() >= if is_lowest_live { REMEMBERED_SLOTS } else { self.capacity }
     }
 
     fn forget(&mut self, now: Time, slot: Slot, opened: Time) {
@@ -222,4 +227,19 @@ impl Openings {
 /// The slots that are live once `slot` has been opened or rooted.
 pub(super) fn nearby(slot: Slot) -> RangeInclusive<Slot> {
     Slot(slot.0.saturating_sub(NEARBY_SLOTS))..=Slot(slot.0.saturating_add(NEARBY_SLOTS))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    // Bug 863.
+    #[test]
+    fn a_slot_is_remembered_for_as_long_as_it_is_live() {
+        let (mut openings, leader) = (Openings::new(Lanes::new(16).unwrap()), PublicKey([1; 32]));
+        (0..1100).for_each(|slot| _ = openings.open(Time(1), Slot(slot), leader));
+        assert_eq!(openings.leader(Slot(0)), Some(&leader));
+        openings.open(Time(1) + LIVE_AFTER_END, Slot(1100), leader);
+        assert!(openings.opened_from(Slot(0)).eq((77..=1100).map(Slot)));
+    }
 }

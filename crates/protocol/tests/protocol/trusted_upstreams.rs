@@ -422,3 +422,39 @@ fn a_follower_keeps_up_with_a_hundred_epochs_a_second_however_far_behind_the_roo
         assert!(net.nodes[node].protocol.cluster().governs(Slot(slot - 30)), "slot {slot}");
     }
 }
+
+// Bug 791.
+#[test]
+fn a_follower_on_another_fork_says_that_it_refuses_its_upstreams_roots() {
+    let (mut net, mut chain) = (net_on(ScheduleKind::Consensus), Vec::new());
+    let node = follower(&mut net, &[UPSTREAM]);
+    finalize(&mut net, &mut chain, 5, VALIDATORS, 150);
+    let loser = crate::currency::next_block(&mut net, chain.last().copied());
+    net.set_root(node, loser);
+    net.run(3000);
+    assert_eq!(net.nodes[node].protocol.feed_status().refusal, None);
+    // It hears of the root before it has the block, so it cannot refuse that at once.
+    net.nodes[node].linked = false;
+    finalize(&mut net, &mut chain, 1, VALIDATORS, 150);
+    net.nodes[node].linked = true;
+    net.run(20_000);
+    let refusal = net.nodes[node].protocol.feed_status().refusal;
+    assert!(refusal.is_some_and(|it| it.contains("does not descend")));
+}
+
+// Bug 791.
+#[test]
+fn a_follower_with_a_fixed_set_says_that_it_refuses_its_upstreams_epochs() {
+    let mut net = with_epochs(ScheduleKind::Clock);
+    give_validators(&mut net, &epoch(30, 99, 2));
+    let fixed = kestrel_protocol::Cluster::new(file([1; VALIDATORS])).unwrap();
+    let usual = std::mem::replace(&mut net.cluster, fixed.into());
+    let node = follower(&mut net, &[UPSTREAM]);
+    net.cluster = usual;
+    let mut chain = Vec::new();
+    for _ in 0..10 {
+        finalize(&mut net, &mut chain, 9, VALIDATORS, 150);
+        let refusal = net.nodes[node].protocol.feed_status().refusal;
+        assert_eq!(refusal, Some(kestrel_protocol::BadCluster::FixedSet.to_string()));
+    }
+}
