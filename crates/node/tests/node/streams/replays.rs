@@ -107,6 +107,8 @@ fn the_missing_slots_of_a_dead_lane_hold_back_only_that_lanes_next_block() {
         until(&mut told, &Event::Missing(Slot(3000))).await?;
         let mut events = node.subscribe(Some(Slot(0))).await?;
         let live = decide(&node, 1, 3001).await?;
+        // A call is answered just before its event is queued, and the next call after that.
+        node.status().await?;
         let mut missing = missing_until(&mut events, live).await?;
         assert!(missing.len() < 10, "a live root waits for {} missing slots", missing.len());
 
