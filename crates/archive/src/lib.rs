@@ -35,6 +35,10 @@ use crate::folder::Folder;
 /// A call to a remote store that takes longer than this fails.
 const CALL_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// A call gets that long for each so many bytes that it sends, which is more than a segment of a folder with a limit.
+/// The client does not show how far a request has got.
+const BYTES_PER_TIMEOUT: usize = 10 << 20;
+
 /// The node tries a failed move again by itself, and a client that reads should hear of an outage
 /// soon. So a request to S3 is repeated only a few times.
 const S3_RETRIES: usize = 2;
@@ -69,13 +73,17 @@ pub fn s3(bucket: AmazonS3Builder, prefix: &str) -> io::Result<Arc<dyn Archive>>
     from_store(Arc::new(PrefixStore::new(bucket, prefix)))
 }
 
-/// By itself the client would give a request only 30 s, its whole body included.
+/// By itself the client would give a request only 30 s, its whole body included. The calls have their own limits.
 fn with_limits(bucket: AmazonS3Builder) -> AmazonS3Builder {
     let retry = RetryConfig { max_retries: S3_RETRIES, ..RetryConfig::default() };
-    let timeout = format!("{}s", CALL_TIMEOUT.as_secs());
+    let timeout = format!("{}s", time_to_send(u32::MAX as usize).as_secs());
     bucket
         .with_retry(retry)
         .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), timeout)
+}
+
+fn time_to_send(bytes: usize) -> Duration {
+    CALL_TIMEOUT * bytes.div_ceil(BYTES_PER_TIMEOUT).max(1) as u32
 }
 
 /// An archive in any object store whose writes are durable once they have succeeded.
@@ -97,8 +105,16 @@ impl Remote {
         &self,
         call: impl Future<Output = object_store::Result<T>> + Send,
     ) -> io::Result<T> {
+        self.wait_up_to(CALL_TIMEOUT, call)
+    }
+
+    fn wait_up_to<T: Send>(
+        &self,
+        time: Duration,
+        call: impl Future<Output = object_store::Result<T>> + Send,
+    ) -> io::Result<T> {
         let runtime = self.runtime.as_ref().expect("the archive has not been dropped");
-        let run = || runtime.block_on(async { tokio::time::timeout(CALL_TIMEOUT, call).await });
+        let run = || runtime.block_on(async { tokio::time::timeout(time, call).await });
         // A thread that runs the caller's async code may not enter a second runtime.
         let result = match Handle::try_current() {
             Err(_) => run(),
@@ -117,7 +133,11 @@ impl Remote {
 
 impl Archive for Remote {
     fn put(&self, name: &str, object: Bytes) -> io::Result<()> {
-        self.wait(self.store.put(&Path::from(name), object.into())).map(drop)
+        self.wait_up_to(
+            time_to_send(object.len()),
+            self.store.put(&Path::from(name), object.into()),
+        )
+        .map(drop)
     }
 
     fn get(&self, name: &str, range: Range<u64>) -> io::Result<Option<Bytes>> {
@@ -294,9 +314,11 @@ mod tests {
     }
 
     #[test]
-    fn the_client_of_s3_gives_a_request_as_long_as_a_call_has() {
+    fn the_client_of_s3_gives_a_request_as_long_as_the_longest_call_has() {
         let key = AmazonS3ConfigKey::Client(ClientConfigKey::Timeout);
-        assert_eq!(with_limits(AmazonS3Builder::new()).get_config_value(&key).unwrap(), "60s");
+        assert_eq!(with_limits(AmazonS3Builder::new()).get_config_value(&key).unwrap(), "24600s");
+        // Bug 803.
+        assert_eq!([0, 9 << 20, 64 << 20].map(|it| time_to_send(it).as_secs()), [60, 60, 420]);
     }
 
     // Bug 868.

@@ -263,6 +263,8 @@ pub struct Machine {
     pub allocates_nothing: bool,
     /// The most bytes that can be allocated to one file.
     pub largest_file: Option<u64>,
+    /// Is called before a file is opened, or else removed, and may keep that one call waiting.
+    pub before_call: Option<fn(Option<Access>)>,
     /// If present, gets the image before each step.
     pub history: Option<Vec<Image>>,
     /// How many syncs of files and directories have been made.
@@ -309,6 +311,11 @@ impl FrailDisk {
         self.0.lock()
     }
 
+    fn begin_call(&self, access: Option<Access>) {
+        let before_call = self.machine().before_call;
+        before_call.inspect(|call| call(access));
+    }
+
     fn has_room(&self, bytes: usize) -> io::Result<()> {
         let Machine { image, is_full, capacity, .. } = &*self.machine();
         let overflows = capacity.is_some_and(|it| image.bytes_under(Path::new("/")) + bytes > it);
@@ -335,6 +342,7 @@ impl FrailDisk {
 
 impl Disk for FrailDisk {
     fn open(&self, path: &Path, access: Access) -> io::Result<Box<dyn DiskFile>> {
+        self.begin_call(Some(access));
         self.machine().lookups += 1;
         if access == Access::Write && self.machine().image.find(path).is_err() {
             self.has_room(0)?;
@@ -398,6 +406,7 @@ impl Disk for FrailDisk {
     }
 
     fn remove(&self, path: &Path) -> io::Result<()> {
+        self.begin_call(None);
         self.machine().image.find(path)?;
         self.step()?.image.name(path, None);
         Ok(())

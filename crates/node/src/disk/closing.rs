@@ -19,20 +19,20 @@ const PATIENCE: Duration = Duration::from_secs(1);
 /// store has. A folder has at most one, since it is locked until then.
 static LATE: Mutex<Vec<(PathBuf, Receiver<()>)>> = Mutex::new(Vec::new());
 
-/// The threads that write to a folder. Dropping this waits for them, but no longer than [`PATIENCE`].
-pub(super) struct Writers {
+/// The threads that read and write a folder. Dropping this waits for them, but no longer than [`PATIENCE`].
+pub(super) struct FolderThreads {
     pub(super) threads: Joiner,
     pub(super) folder: PathBuf,
 }
 
-impl Drop for Writers {
+impl Drop for FolderThreads {
     fn drop(&mut self) {
         let (alive, ended) = crossbeam_channel::bounded::<()>(0);
         let in_order = (std::mem::take(&mut self.threads), alive);
         // If no thread can be had, this one waits.
         let _ = thread::Builder::new().name("kestrel-close".into()).spawn(|| drop(in_order));
         if ended.recv_timeout(PATIENCE) == Err(RecvTimeoutError::Timeout) {
-            tracing::warn!("the disk is slow; stopping before its last writes are done");
+            tracing::warn!("the disk is slow; stopping before its last reads and writes are done");
             let mut late = LATE.lock().unwrap_or_else(PoisonError::into_inner);
             late.retain(|(_, ended)| ended.try_recv().is_err_and(|it| it.is_empty()));
             late.push((self.folder.clone(), ended));
@@ -40,7 +40,7 @@ impl Drop for Writers {
     }
 }
 
-/// Waits until no earlier node of this process is writing to `folder`.
+/// Waits until no earlier node of this process is using `folder`.
 pub(crate) fn wait_for(folder: &Path) {
     let late = LATE.lock().unwrap_or_else(PoisonError::into_inner).clone();
     late.iter().filter(|it| it.0 == folder).for_each(|(_, ended)| _ = ended.recv());

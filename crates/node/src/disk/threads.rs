@@ -11,7 +11,7 @@ use kestrel_protocol::{Compute, Query, Write};
 use kestrel_store::{Keeper, Reader, Store};
 
 use crate::config::History;
-use crate::disk::closing::Writers;
+use crate::disk::closing::FolderThreads;
 use crate::disk::history::{HistoryThreads, LargestBlock, Mover};
 use crate::disk::reads::{Job, Reads};
 use crate::disk::reporter::{DiskResult, Reporter};
@@ -48,10 +48,9 @@ pub(crate) struct DiskThreads {
     reads: Reads,
     history: HistoryThreads,
     pub(crate) largest_block: LargestBlock,
-    /// The write thread is at index 0. These fields are declared last, so that the queues are closed
+    /// The write thread is at index 0. This field is declared last, so that the queues are closed
     /// before the threads are joined.
-    writers: Writers,
-    threads: Joiner,
+    users: FolderThreads,
 }
 
 impl DiskThreads {
@@ -93,36 +92,25 @@ impl DiskThreads {
             }
         }
         let history = HistoryThreads::start(folder.clone(), store.reader(), mover, reporter)?;
-        let (writers, threads) =
-            (Writers { threads: Joiner::default(), folder }, Joiner::default());
-        let mut disk = Self { writes, queries, reads, history, largest_block, writers, threads };
+        let users = FolderThreads { threads: Joiner::default(), folder };
+        let mut disk = Self { writes, queries, reads, history, largest_block, users };
         let (mut for_peers, for_clients) = (store.reader(), store.reader());
         let (keeper, (wake_keeper, woken)) = (store.keeper(), crossbeam_channel::bounded(1));
-        let writers = &mut disk.writers.threads.0;
-        writers.push(spawn("kestrel-write", reporter(), move |reporter| {
+        let threads = &mut disk.users.threads.0;
+        threads.push(spawn("kestrel-write", reporter(), move |reporter| {
             write(&mut store, write_queue, wake_keeper, reporter);
             store.close();
         })?);
-        writers.push(spawn("kestrel-upkeep", reporter(), move |_| keep_up(&keeper, woken))?);
-        disk.spawn("kestrel-serve", reporter(), move |reporter| {
+        threads.push(spawn("kestrel-upkeep", reporter(), move |_| keep_up(&keeper, woken))?);
+        threads.push(spawn("kestrel-serve", reporter(), move |reporter| {
             while let Ok(query) = receive(&query_queue, None) {
                 steps::serve(&mut for_peers, &*compute, query, &mut archive, reporter);
             }
-        })?;
-        disk.spawn("kestrel-read", reporter(), move |reporter| {
+        })?);
+        threads.push(spawn("kestrel-read", reporter(), move |reporter| {
             read(for_clients, read_queue, scrub_bytes_per_second, reporter);
-        })?;
+        })?);
         Ok(disk)
-    }
-
-    fn spawn(
-        &mut self,
-        name: &str,
-        reporter: Reporter,
-        work: impl FnOnce(&Reporter) + Send + 'static,
-    ) -> io::Result<()> {
-        self.threads.0.push(spawn(name, reporter, work)?);
-        Ok(())
     }
 
     /// Queues a write. A set in the middle of a block may wait for `WRITE_BATCH_DELAY`, unless it
@@ -131,7 +119,7 @@ impl DiskThreads {
         let hurry = awaited || !is_mid_block(&write);
         let _ = self.writes.send(write);
         if hurry {
-            self.writers.threads.0[0].thread().unpark();
+            self.users.threads.0[0].thread().unpark();
         }
     }
 

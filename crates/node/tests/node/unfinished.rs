@@ -7,7 +7,7 @@ use std::time::Duration;
 use kestrel_node::protocol::{ScheduleKind, StoreReader};
 use kestrel_node::store::{OsDisk, Reader};
 use kestrel_node::{Error, Node, Publisher, Slot};
-use kestrel_testkit::FillingDisk;
+use kestrel_testkit::{FillingDisk, FrailDisk};
 
 use crate::rig::{Rig, contents, pause, run};
 
@@ -161,6 +161,31 @@ fn a_leader_whose_disk_hangs_still_gives_its_blocks_id_and_delivers_the_block() 
         assert_eq!(deliveries.next().await?, kestrel_node::Delivery::Block(block));
         assert_eq!(leader.forks().await?.blocks, [], "a block is complete only on disk");
         is_hung.store(false, SeqCst);
+        Ok(())
+    });
+}
+
+// Bug 801.
+#[test]
+fn a_stop_ends_although_a_read_of_the_disk_hangs() {
+    static IS_READING: AtomicBool = AtomicBool::new(false);
+    let (rig, disk) = (two_validators(), FrailDisk::default());
+    let mut config = rig.config(1);
+    config.disk = Some(Arc::new(disk.clone()));
+    Node::format(&config).unwrap();
+    disk.machine().before_call = Some(|_| {
+        if std::thread::current().name() == Some("kestrel-read") && !IS_READING.swap(true, SeqCst) {
+            std::thread::sleep(Duration::from_secs(60));
+        }
+    });
+    let node = Node::start(config).unwrap();
+    run(async {
+        // The scrub reads by itself.
+        while !IS_READING.load(SeqCst) {
+            pause().await;
+        }
+        let stop = tokio::time::timeout(Duration::from_secs(30), node.shutdown());
+        stop.await.expect("the stop waits for the read");
         Ok(())
     });
 }

@@ -5,7 +5,7 @@
 //! block is damaged in it. It moves again, and holds up no later segment meanwhile.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use kestrel_shred::Slot;
@@ -21,15 +21,22 @@ use crate::error::{Error, Result};
 use crate::format::folder::Name;
 use crate::format::record::Record;
 use crate::io::archive::Archive;
+use crate::io::disk::Access;
 use crate::read::lookup::Want;
 use crate::read::reader::Reader;
 use crate::write::limit::{DiskSpace, Limit};
 use crate::write::stage::Writer;
-use crate::write::store::Store;
+use crate::write::store::{Store, WriterLoan};
 
 /// A segment of 8 MiB takes three calls, so at 100 ms a call each thread moves at most 28 MB/s. For S3
 /// each holds one segment in memory, and more of them would take a busy node over its bound.
 const THREADS: usize = 4;
+
+/// So larger segments, which a folder had before its limit, move fewer at a time.
+const BYTES_AT_ONCE: u64 = 40 << 20;
+
+/// A step begins no more segments after this long, so that a slow archive frees the disk as it goes.
+const STEP_TIME: Duration = Duration::from_secs(10);
 
 /// The most segments that share the five calls with which a step checks the archive.
 const SEGMENTS_PER_STEP: usize = 12 * THREADS;
@@ -44,11 +51,11 @@ const LOOK_AGAIN: Duration = Duration::from_secs(2);
 /// Keeps a store's segments within a limit. See [`Store::archive_to`].
 ///
 /// It works beside the store's writer, and never makes the writer wait for the archive. Once the
-/// store has been dropped, it changes nothing in the folder.
+/// store has been closed, it changes nothing in the folder.
 pub struct Archiver {
     reader: Reader,
     link: Arc<ArchiveLink>,
-    writer: Weak<Mutex<Writer>>,
+    writer: WriterLoan,
     limit: Arc<Mutex<Limit>>,
     tally: Mutex<Tally>,
     /// When to look at each damaged leftover again. This is locked for a whole step, so steps never overlap.
@@ -63,7 +70,7 @@ impl Store {
         let (link, limit) = (reader.link_to(archive), Arc::new(Mutex::new(limit)));
         self.writer.lock().log.limit = Some(limit.clone());
         let (tally, kept) = Default::default();
-        Archiver { reader, link, writer: Arc::downgrade(&self.writer), limit, tally, kept }
+        Archiver { reader, link, writer: self.loan.clone(), limit, tally, kept }
     }
 
     /// Makes `archive` the folder's own, whatever it holds, and returns its identity. The blocks that have
@@ -167,20 +174,22 @@ impl Archiver {
     fn seal_if_starved(&self) -> bool {
         let end = self.reader.shared.head.lock().synced;
         let must_seal = self.limit.lock().must_seal(end.offset.into());
-        must_seal && self.writer.upgrade().is_some_and(|writer| writer.lock().seal().is_ok())
+        must_seal && self.writer.with(|writer| writer.lock().seal().is_ok()) == Some(true)
     }
 
     /// A sealed segment can move only once a checkpoint covers it. If that has failed, no write may follow
     /// after which the keeper would try again.
     fn make_checkpoint(&self) -> bool {
-        let is_due = || self.reader.shared.state.lock().due.is_some();
-        let Some(writer) = self.writer.upgrade().filter(|_| is_due()) else { return false };
-        let keeper = writer.lock().log.keeper.clone();
-        match keeper.tidy() {
-            // Nothing else can free the disk now.
-            Err(error) if error.is_full_disk() => writer.lock().log.tidy_with_reserve().is_ok(),
-            tidied => tidied.is_ok(),
-        }
+        let tidy = |writer: &Mutex<Writer>| {
+            let keeper = writer.lock().log.keeper.clone();
+            match keeper.tidy() {
+                // Nothing else can free the disk now.
+                Err(error) if error.is_full_disk() => writer.lock().log.tidy_with_reserve().is_ok(),
+                tidied => tidied.is_ok(),
+            }
+        };
+        let is_due = self.reader.shared.state.lock().due.is_some();
+        is_due && self.writer.with(tidy) == Some(true)
     }
 
     fn move_segments(&self, due: &[u32], kept: &mut BTreeMap<u32, Instant>) -> Result<bool> {
@@ -191,8 +200,9 @@ impl Archiver {
             Err(Error::Io { cause, .. }) if cause.kind() == CHANGED => try_once(segment),
             stored => stored,
         };
-        let results =
-            map_until_failure(due, if visit.wants_threads() { THREADS } else { 1 }, store);
+        let disk = &self.reader.shared.folder.disk;
+        let (threads, end) = (self.threads_for(&visit, due), disk.now() + STEP_TIME);
+        let results = map_until_failure(due, threads, store, || disk.now() >= end);
         let failure = results.iter().find_map(|result| result.as_ref().err().cloned());
         let (mut before, mut stored) = (self.moved_before(), Vec::new());
         for packed in results.into_iter().flatten() {
@@ -202,16 +212,29 @@ impl Archiver {
             }
         }
         let records = self.records(&visit, note, before, &stored)?;
-        // This keeps the folder locked until the files are gone.
-        let Some(writer) = self.writer.upgrade() else { return Ok(false) };
-        let mut has_changed = !records.is_empty();
-        if has_changed {
-            writer.lock().append(records)?;
-        }
-        for packed in stored {
-            has_changed |= self.remove_unless_damaged(packed, kept)?;
-        }
+        let conclude = |writer: &Mutex<Writer>| -> Result<bool> {
+            let mut has_changed = !records.is_empty();
+            if has_changed {
+                writer.lock().append(records)?;
+            }
+            for packed in stored {
+                has_changed |= self.remove_unless_damaged(packed, kept)?;
+            }
+            Ok(has_changed)
+        };
+        let Some(has_changed) = self.writer.with(conclude).transpose()? else { return Ok(false) };
         failure.filter(|_| !has_changed).map_or(Ok(has_changed), Err)
+    }
+
+    /// After a failure one segment moves alone, since the link may be too thin for several to arrive in time.
+    fn threads_for(&self, visit: &Visit, due: &[u32]) -> usize {
+        if !visit.wants_threads() || self.limit.lock().is_archive_failing {
+            return 1;
+        }
+        let folder = &self.reader.shared.folder;
+        let len = |&it| folder.with(Name::Segment(it), Access::Read, |file| file.size()).ok();
+        let largest = due.iter().filter_map(len).fold(1, u64::max);
+        ((BYTES_AT_ONCE / largest) as usize).clamp(1, THREADS)
     }
 
     /// Makes the archive hold a segment. A leftover that `was_kept` is still damaged more often than not.
@@ -290,16 +313,20 @@ impl Archiver {
     }
 }
 
-/// The results of `work` in order, from so many threads. No item is begun once one has failed.
+/// The results of `work` in order, from so many threads. No item is begun once one has failed, or has ended when it `is_late`.
 fn map_until_failure<T: Sync, R: Send>(
     items: &[T],
     threads: usize,
     work: impl Fn(&T) -> Result<R> + Sync,
+    is_late: impl Fn() -> bool + Sync,
 ) -> Vec<Result<R>> {
     let (places, results) = (Mutex::new(0..items.len()), Mutex::new(BTreeMap::new()));
     let run = || {
         for place in std::iter::from_fn(|| places.lock().next()) {
-            let result = work(&items[place]).inspect_err(|_| *places.lock() = 0..0);
+            let result = work(&items[place]);
+            if result.is_err() || is_late() {
+                *places.lock() = 0..0;
+            }
             results.lock().insert(place, result);
         }
     };

@@ -74,9 +74,16 @@ pub struct Downloads {
     askers: Mutex<BTreeMap<ValidatorIndex, Instant>>,
 }
 
+/// A part keeps its place as long as one of these exists, however slow the archive is.
+#[derive(Debug)]
+pub struct Reservation {
+    _content: Arc<Mutex<Option<Content>>>,
+}
+
 #[derive(Debug)]
 struct Entry {
     part: Part,
+    /// When it was planned, and later when it came.
     since: Instant,
     /// The peer for which it was planned.
     peer: Option<ValidatorIndex>,
@@ -93,11 +100,17 @@ impl Entry {
         self.read_at = (bytes > 0).then_some(now).or(self.read_at);
     }
 
+    /// Whether its download is queued or under way.
+    fn is_coming(&self) -> bool {
+        Arc::strong_count(&self.content) > 1
+    }
+
     /// Records and padding take some of a chunk, so it is never read in full. Even then a lost answer may be asked for again.
     fn is_awaited(&self, now: Instant) -> bool {
         let is_used_up = self.used >= self.part.len() / 4 * 3;
-        now < self.since + ASKS_AGAIN_WITHIN / if is_used_up { 12 } else { 1 }
-            && self.read_at.is_none_or(|at| now < at + READS_ON_WITHIN)
+        self.is_coming()
+            || now < self.since + ASKS_AGAIN_WITHIN / if is_used_up { 12 } else { 1 }
+                && self.read_at.is_none_or(|at| now < at + READS_ON_WITHIN)
     }
 }
 
@@ -124,11 +137,12 @@ impl Downloads {
     /// Like [`Self::take`], but makes the download or waits for it. No other part waits meanwhile.
     pub fn take_or_download(
         &self,
-        now: Instant,
+        clock: impl Fn() -> Instant,
         part: &Part,
         bytes: u64,
         download: impl FnOnce() -> Result<Content>,
     ) -> Result<Content> {
+        let now = clock();
         let mut kept = self.fresh(now);
         let entry = Self::place(&mut kept, now, part);
         entry.note_read(now, bytes);
@@ -137,22 +151,29 @@ impl Downloads {
         let mut content = content.lock();
         match &*content {
             Some(content) => Ok(content.clone()),
-            None => Ok(content.insert(download()?).clone()),
+            None => {
+                let came = content.insert(download()?).clone();
+                let (mut kept, now) = (self.kept.lock(), clock());
+                for entry in kept.iter_mut().filter(|entry| entry.part == *part) {
+                    (entry.since, entry.read_at) = (now, entry.read_at.and(Some(now)));
+                }
+                Ok(came)
+            }
         }
     }
 
     /// Makes a place for a part, unless that would leave more than `most_bytes` awaited, or `peer`
-    /// has its equal share of that. Returns whether the place is new, if it has one.
+    /// has its equal share of that. If it has a place, returns the reservation of one that is new.
     pub fn reserve(
         &self,
         now: Instant,
         part: &Part,
         peer: ValidatorIndex,
         most_bytes: u64,
-    ) -> Option<bool> {
+    ) -> Option<Option<Reservation>> {
         let mut kept = self.fresh(now);
         if kept.iter().any(|entry| entry.part == *part) {
-            return Some(false);
+            return Some(None);
         }
         let mut askers = self.askers.lock();
         askers.retain(|_, at| now < *at + ASKS_AGAIN_WITHIN);
@@ -162,8 +183,9 @@ impl Downloads {
         let own: u64 = awaited.filter(|it| it.peer == Some(peer)).map(|it| it.part.weight()).sum();
         let share = (most_bytes / askers.len() as u64).max(2 * CHUNK_BYTES);
         (all + part.weight() <= most_bytes && own + part.weight() <= share).then_some(())?;
-        Self::place(&mut kept, now, part).peer = Some(peer);
-        Some(true)
+        let entry = Self::place(&mut kept, now, part);
+        entry.peer = Some(peer);
+        Some(Some(Reservation { _content: entry.content.clone() }))
     }
 
     /// Frees what has expired, which otherwise only the next read would do.
@@ -173,7 +195,7 @@ impl Downloads {
 
     fn fresh(&self, now: Instant) -> MutexGuard<'_, VecDeque<Entry>> {
         let mut kept = self.kept.lock();
-        while kept.pop_front_if(|entry| now >= entry.since + LIFETIME).is_some() {}
+        kept.retain(|entry| entry.is_coming() || now < entry.since + LIFETIME);
         kept
     }
 

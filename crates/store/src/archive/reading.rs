@@ -54,14 +54,19 @@ pub(super) struct Tiers {
 impl Tiers {
     /// Downloads a part unless it is kept, and counts so many of its `bytes` as read.
     pub fn download(&self, part: &Part, bytes: u64) -> Result<Content> {
-        self.link.downloads.take_or_download(self.shared.folder.disk.now(), part, bytes, || {
-            let note = self.shared.note();
-            let bytes = self.link.visit()?.read(note, part.object, part.range.clone())?;
-            Ok(match part.is_table() {
-                true => Content::Table(object::read_table(&bytes).unwrap_or_default().into()),
-                false => Content::Chunk(bytes),
-            })
-        })
+        self.link.downloads.take_or_download(
+            || self.shared.folder.disk.now(),
+            part,
+            bytes,
+            || {
+                let note = self.shared.note();
+                let bytes = self.link.visit()?.read(note, part.object, part.range.clone())?;
+                Ok(match part.is_table() {
+                    true => Content::Table(object::read_table(&bytes).unwrap_or_default().into()),
+                    false => Content::Chunk(bytes),
+                })
+            },
+        )
     }
 
     fn content(&self, part: &Part, bytes: u64) -> Result<Content> {

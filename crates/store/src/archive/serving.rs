@@ -7,7 +7,7 @@
 use kestrel_protocol::ValidatorIndex;
 use kestrel_shred::{SetId, Slot};
 
-use crate::archive::downloads::{CHUNK_BYTES, KEPT_BYTES, Part};
+use crate::archive::downloads::{CHUNK_BYTES, KEPT_BYTES, Part, Reservation};
 use crate::archive::reading::{Patience, Tiers};
 use crate::error::{Error, Result};
 use crate::format::record::{Link, StoredSet};
@@ -26,7 +26,7 @@ const WAITS_PER_QUERY: usize = 3;
 
 /// A part of an archived segment that has a place in memory, and is yet to be read.
 #[derive(Debug)]
-pub struct Download(Part);
+pub struct Download(Part, Reservation);
 
 /// Whether a peer's query can be answered.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -65,10 +65,10 @@ impl Planner {
         if downloads.has(now, &part) {
             return Presence::Here;
         }
-        let Some(is_new) = downloads.reserve(now, &part, self.peer, most_bytes) else {
+        let Some(new) = downloads.reserve(now, &part, self.peer, most_bytes) else {
             return Presence::Busy;
         };
-        self.plan.downloads.extend(is_new.then_some(Download(part)));
+        self.plan.downloads.extend(new.map(|reservation| Download(part, reservation)));
         Presence::Coming
     }
 
@@ -180,7 +180,7 @@ impl Reader {
     }
 
     /// Makes a planned download. If that fails, a query that waits for it tries again.
-    pub fn download(&self, Download(part): Download) {
+    pub fn download(&self, Download(part, _reservation): Download) {
         _ = self.tiers(Patience::Nothing).map(|tiers| tiers.download(&part, 0));
     }
 

@@ -104,11 +104,24 @@ fn rewrite_both(
     copies.iter().try_for_each(|&at| file.write_at(&sound, at))
 }
 
-/// Leaves out the pages that cannot be read.
+/// Leaves out the pages that cannot be read, and blank ones, which may be holes that a full disk could not fill.
 fn rewrite(file: &dyn DiskFile, range: std::ops::Range<u64>) -> std::io::Result<()> {
     match buffer::read(file, range.clone()) {
-        Ok(bytes) if bytes.is_empty() => Ok(()),
-        Ok(bytes) => file.write_at(&Buffer::copy_of(&bytes), range.start),
+        Ok(bytes) => {
+            let blanks = Vec::from_iter(bytes.chunks(PAGE).map(|page| page == [0; PAGE]));
+            let mut end = 0;
+            for run in blanks.chunk_by(|a, b| a == b) {
+                let start = end;
+                end = bytes.len().min(start + run.len() * PAGE);
+                if !run[0] {
+                    file.write_at(
+                        &Buffer::copy_of(&bytes[start..end]),
+                        range.start + start as u64,
+                    )?;
+                }
+            }
+            Ok(())
+        }
         Err(_) if range.end - range.start <= PAGE as u64 => Ok(()),
         Err(_) => range.step_by(PAGE).try_for_each(|at| rewrite(file, at..at + PAGE as u64)),
     }

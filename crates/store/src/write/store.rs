@@ -1,7 +1,7 @@
 //! The store: opening a folder, and the calls of its one writer.
 
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use kestrel_protocol::{LedSlots, Recovered, Write};
 use kestrel_shred::{ClusterId, Lanes};
@@ -26,12 +26,25 @@ use crate::write::stage::Writer;
 /// but the folder itself.
 pub struct Store {
     reader: Reader,
-    /// The archiver appends to the log too.
     pub(crate) writer: Arc<Mutex<Writer>>,
+    /// The archiver appends to the log too.
+    pub(crate) loan: WriterLoan,
     keeper: Keeper,
     /// Whether the caller runs the keeper.
     has_lent_keeper: bool,
     is_new: bool,
+}
+
+/// Lets another thread change the folder for as long as its store is open.
+#[derive(Clone)]
+pub(crate) struct WriterLoan(Arc<Mutex<Weak<Mutex<Writer>>>>);
+
+impl WriterLoan {
+    /// Does `work` unless the store is gone. The folder stays locked meanwhile, and the store cannot be closed.
+    pub(crate) fn with<T>(&self, work: impl FnOnce(&Mutex<Writer>) -> T) -> Option<T> {
+        let loan = self.0.lock();
+        loan.upgrade().map(|writer| work(&writer))
+    }
 }
 
 impl Store {
@@ -72,7 +85,9 @@ impl Store {
         let mut reader = Reader::new(shared.clone());
         let recovered = reader.recovered()?;
 
-        opening::save_tail(&folder, &tail)?;
+        // Each try writes the whole tail again, so it proves what a second sync alone would not.
+        let save_tail = || opening::save_tail(&folder, &tail);
+        save_tail().or_else(|_| save_tail()).or_else(|_| save_tail())?;
         // A crash is when sectors go bad. Reading reports the damage, even if there is no scrub.
         for record in tail.iter().flat_map(|frame| &frame.records) {
             if let Record::Block(manifest) = record {
@@ -103,7 +118,8 @@ impl Store {
             found.synced == end.at || Head { synced: end.at, ..found }.save(&folder).is_ok();
         let is_new = found == Head::default() && tail.is_empty() && is_head_current;
         let writer = Arc::new(Mutex::new(writer));
-        Ok((Self { reader, writer, keeper, has_lent_keeper: false, is_new }, recovered))
+        let loan = WriterLoan(Arc::new(Arc::downgrade(&writer).into()));
+        Ok((Self { reader, writer, loan, keeper, has_lent_keeper: false, is_new }, recovered))
     }
 
     /// Whether the folder has never been opened before. Only one store ever says so of it, whatever
@@ -161,8 +177,9 @@ impl Store {
     }
 
     /// Saves the witnesses that wait for a commit, and finishes the upkeep. Dropping a store without
-    /// this is like a kill.
+    /// this is like a kill. The archiver changes nothing in the folder afterwards.
     pub fn close(self) {
+        *self.loan.0.lock() = Weak::new();
         let mut writer = self.writer.lock();
         if writer.log.shown_bytes() > 0 {
             let _ = writer.append(Vec::new());

@@ -39,6 +39,46 @@ fn a_start_whose_own_writes_fail_recovers_nothing_that_a_power_cut_would_take() 
     });
 }
 
+/// Kills a store before its last sync, and starts it on a disk where so many steps fail from each step on.
+fn start_with_failures(count: usize) {
+    let Frail { disk, mut store, .. } = Frail::new();
+    drop(store.keeper());
+    let killed = steps_of(&disk, || apply(&mut store, &Block::new(0, None, SET).writes())).pop();
+    for first in 0..8 {
+        let disk = FrailDisk::new(killed.clone().unwrap());
+        disk.machine().failing = first..first + count;
+        assert!(try_open(&disk).is_ok(), "it does not open");
+    }
+}
+
+// Bug 723.
+#[test]
+fn a_write_or_a_sync_that_fails_during_a_start_does_not_stop_it() {
+    start_with_failures(2);
+}
+
+// Bug 723.
+#[test]
+#[should_panic(expected = "it does not open")]
+fn a_disk_that_takes_no_writes_opens_after_a_crash() {
+    start_with_failures(1000);
+}
+
+// Bug 723.
+#[test]
+fn a_start_does_not_fill_the_holes_in_the_tail() {
+    let (mut frail, block) = (Frail::new(), Block::new(0, None, 3 * SET));
+    let discard = Write::Discard(block.info.block.slot);
+    apply(&mut frail.store, &[block.set_writes(), vec![discard, Write::Trial(0)]].concat());
+    let (head, segment) = ("/data/head".as_ref(), "/data/segments".as_ref());
+    let mut image = frail.image();
+    image.edit(head, |bytes| *bytes = frail.image().after_power_cut(0).read(head).into());
+    let before = image.written_bytes_under(segment);
+    let disk = FrailDisk::new(image);
+    let images = steps_of(&disk, || drop(try_open(&disk).unwrap()));
+    assert!(images.iter().all(|it| it.written_bytes_under(segment) <= before));
+}
+
 // Bug 343.
 #[test]
 fn a_store_opens_on_a_full_disk_after_a_power_cut_at_any_step() {

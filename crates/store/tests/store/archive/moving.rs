@@ -365,3 +365,40 @@ fn a_segment_moves_in_small_parts_and_under_its_true_name_although_it_changes_me
         assert!(name.ends_with(&blake3::hash(bytes).to_hex()[..32]), "{name}");
     }
 }
+
+// Bug 806.
+#[test]
+fn the_archiver_changes_nothing_once_the_store_has_been_closed() {
+    static IS_REMOVING: Once = Once::new();
+    let Rig { frail: Frail { disk, store, .. }, archiver, .. } = Rig::holding(&history());
+    disk.machine().before_call = Some(|access| {
+        if access.is_none() {
+            IS_REMOVING.call_once(|| ());
+            std::thread::sleep(Duration::from_millis(20));
+        }
+    });
+    let step = std::thread::spawn(move || archiver.step());
+    IS_REMOVING.wait();
+    store.close();
+    let files = disk.machine().image.files();
+    assert!(step.join().unwrap().unwrap());
+    assert_eq!(disk.machine().image.files(), files);
+}
+
+// Bug 803.
+#[test]
+fn large_segments_from_before_the_limit_move_one_at_a_time_and_free_the_disk_as_they_go() {
+    let mut frail = Frail::new();
+    frail.store.set_segment_bytes(21 << 20);
+    chain(0..45, None, 1 << 20).chunks(15).for_each(|it| store_rooted(&mut frail.store, it));
+    frail.disk.machine().now = Some(Instant::now());
+    let disk = frail.disk.clone();
+    let slow = Hooked(FrailArchive::new(1), move |_: &str, is_put| {
+        let mut machine = disk.machine();
+        machine.now = machine.now.map(|now| now + Duration::from_secs(20) * u32::from(is_put));
+    });
+    let archiver = frail.store.archive_to(Arc::new(slow), LIMIT);
+    assert!(archiver.step().unwrap());
+    assert_eq!(archiver.counts().uploads, 1);
+    assert!((21 << 20..30 << 20).contains(&archiver.local_bytes().unwrap()));
+}

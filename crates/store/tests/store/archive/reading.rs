@@ -129,3 +129,20 @@ fn what_peers_can_have_downloaded_is_bounded_for_each_query_and_in_time() {
     rig.wait(5);
     assert!(planned(1.0 / 16.0) > 1 << 20);
 }
+
+// Bug 802.
+#[test]
+fn a_download_that_takes_long_is_planned_once_and_is_there_when_the_peer_asks_again() {
+    let blocks = chain(0..100, None, 3 * SET + 5);
+    let (rig, header) = (archived(&blocks), blocks[0].sets[0].header());
+    let plan = || rig.reader.plan_for_set(header.slot, Some(header.id()), PEER, 1.0);
+    // The table comes first, and then the chunk.
+    for _ in 0..2 {
+        let queued = Vec::from_iter((0..100).flat_map(|_| plan().downloads));
+        rig.wait(20);
+        assert!(plan().downloads.is_empty());
+        queued.into_iter().for_each(|download| rig.reader.download(download));
+        rig.wait(2);
+    }
+    assert_eq!(plan().presence, Presence::Here);
+}
