@@ -133,6 +133,18 @@ fn new_blocks_over_the_limit_do_not_slow_the_catching_up_once_the_archive_is_bac
     assert!(slots.is_some_and(|it| it <= 4), "it took {slots:?} slots");
 }
 
+// Bug 734.
+#[test]
+#[should_panic(expected = "over its limit")]
+fn blocks_that_never_connect_stay_within_the_limit_while_the_archive_is_down() {
+    let mut net = Net::new(ScheduleKind::Clock);
+    net.archive.shelf().fault = Some(ArchiveFault::Down);
+    net.tip = Some(BlockRef::made_up(net.slot.next(), 1));
+    net.wait(1);
+    net.grow(150, false);
+    assert!(net.local_bytes() as u64 <= LIMIT_BYTES, "over its limit: {}", net.describe());
+}
+
 #[test]
 fn blocks_that_never_connect_leave_the_disk_once_the_archive_is_back() {
     let mut net = Net::new(ScheduleKind::Clock);
