@@ -11,10 +11,12 @@
 //! | [`versions`] | sees to it that the versions of a slot meet |
 //! | [`comparison`] | finds the headers that conflict, and a shred for each |
 //! | [`leaders`] | works out whether the signer led the slot |
+//! | `vouchers` | stands in for that where the node lacks the slot's epoch |
 
 pub mod comparison;
 pub mod leaders;
 pub mod versions;
+mod vouchers;
 pub mod witnesses;
 
 use std::cell::Cell;
@@ -35,6 +37,7 @@ use kestrel_link::wire::message::PROOF_SLOTS_PER_MESSAGE;
 use kestrel_shred::{EquivocationProof, PublicKey, Slot};
 
 use crate::equivocation::leaders::HeldProof;
+use crate::equivocation::vouchers::Vouchers;
 use crate::io::action::Event;
 use crate::io::actions::Actions;
 use crate::io::query::{Lookup, Query};
@@ -117,6 +120,7 @@ pub struct Equivocations {
     turn: Slot,
     /// The slots after this one were far in the future at the last sweep.
     present: Slot,
+    vouchers: Vouchers,
     old_proofs: RateLimiter,
     /// When an old proof against each leader was last adopted, if that was within
     /// [`REPEAT_OFFENDER_PERIOD`]. The ration bounds the map.
@@ -146,6 +150,17 @@ impl Equivocations {
     pub fn is_surplus(&self, accusation: Accusation) -> bool {
         self.by_signer.get(&accusation.1).is_some_and(|slots| slots.len() >= ENOUGH_PROOFS)
             && !self.damaged.contains(&accusation)
+    }
+
+    /// Whether a proof against a key that no known epoch gives stake counts, now that it has come from `source`.
+    pub fn is_vouched_for(&mut self, env: &Env, source: Source, accusation: Accusation) -> bool {
+        match source {
+            Source::Peer(from) => {
+                !env.cluster.governs(accusation.0) && self.vouchers.add(env, from, accusation)
+            }
+            Source::Broadcast => false,
+            Source::Own => true,
+        }
     }
 
     pub fn is_saved(&self, accusation: Accusation) -> bool {
@@ -426,6 +441,7 @@ impl Equivocations {
         );
         let running = env.schedule().running(env.now).unwrap_or_default();
         self.present = *env.schedule().nearby(running).end();
+        self.vouchers.sweep(env);
         self.waiting.extend(self.failed.drain(..));
         self.write_next(out);
         self.review_next(out);

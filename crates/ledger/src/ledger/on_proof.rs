@@ -67,7 +67,7 @@ impl Ledger {
         cluster.epochs().iter().any(|it| it.member(index).is_some_and(|member| member.stake > 0))
     }
 
-    /// Adopts a proof against the slot's leader or, if that is not known, against any key with stake (E2).
+    /// Adopts a proof against the slot's leader or, if that is not known, one against a key with stake or that enough peers vouch for (E2).
     pub(super) fn consider(
         &mut self,
         link: &mut Link,
@@ -83,7 +83,10 @@ impl Ledger {
             return Ok(());
         } else if leader.is_some_and(|leader| leader != signer) {
             return Err(DropReason::NotLeader);
-        } else if leader.is_none() && source != Source::Own && !self.has_stake(link, signer) {
+        } else if leader.is_none()
+            && !self.has_stake(link, signer)
+            && !self.equivocations.is_vouched_for(&link.env, source, (slot, signer))
+        {
             return Err(DropReason::NoEpoch);
         } else if self.is_surplus(link, &proof, stored) {
             return Err(DropReason::OverBudget);

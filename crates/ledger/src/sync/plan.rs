@@ -243,8 +243,15 @@ impl Planner<'_> {
     /// none is always first to use the limited request rate.
     fn unnamed(&self, rng: &mut fastrand::Rng) -> Vec<(BlockRef, Trust, Option<Reason>)> {
         let backed = Vec::from_iter(self.wants.lacking_of_proposals(self.forks));
-        let trust = |block, reason| match reason {
+        let trust = |block: BlockRef, reason| match reason {
             Reason::Ancestor if backed.contains(&block) => Trust::Backed,
+            // A slot has one such block at most, so this adds one version for each slot.
+            Reason::Ancestor
+                if self.equivocations.has(block.slot)
+                    && self.forks[block.slot].has_undisputed_child(block) =>
+            {
+                Trust::Backed
+            }
             Reason::Ancestor => Trust::Parent,
             _ => Trust::Hearsay,
         };

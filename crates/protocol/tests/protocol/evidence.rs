@@ -1,7 +1,8 @@
 //! Whether evidence is kept, compared and passed on depends on its signer, and not on what its slot is doing (E1 to E4).
 
 use kestrel_protocol::{
-    Body, Event, Message, Route, ScheduleKind, Shown, StoreReader, ValidatorFile,
+    BlockInfo, Body, EpochSpec, Event, Message, Route, ScheduleKind, Shown, StoreReader,
+    ValidatorFile, Write,
 };
 use kestrel_shred::{CodedSet, CodingRule, EquivocationProof, Lanes, SignedHeader, Slot};
 
@@ -304,6 +305,87 @@ fn a_version_that_comes_before_its_epoch_survives_a_restart() {
     send(&mut net, 1, Route::LATER_WAVE, &versions[1][0]);
     net.run(10_000);
     assert!(is_proved(&mut net, &versions), "the first version left no witness");
+}
+
+// Bug 80.
+#[test]
+fn a_node_without_a_slots_epoch_takes_its_proof_from_over_a_third_of_the_stake_and_from_no_less() {
+    const LEAVER: usize = 9;
+    for holders in [2, 3] {
+        let mut net = Net::until(0, 6);
+        let members = net.cluster.epochs()[0].spec().validators.clone();
+        let mut missed = EpochSpec::new(Slot(1)..=Slot(1), members.clone());
+        missed.validators.push(validator(LEAVER, 1));
+        missed.leaders = vec![key(LEAVER).public()];
+        net.run_to_slot(2);
+        for node in 0..6 {
+            let present = EpochSpec::new(onward(2), members.clone());
+            net.with(node, |it, now| it.add_epoch(now, present)).unwrap();
+        }
+        for node in 0..holders {
+            net.with(node + 1, |it, now| it.add_epoch(now, missed.clone())).unwrap();
+            send_proof(&mut net, node + 1, LEAVER, 1);
+        }
+        net.run(60_000);
+        let aware = net.nodes.iter().filter(|it| !it.disk.recovered().proofs.is_empty());
+        assert_eq!(aware.count(), if holders == 2 { 2 } else { 6 });
+    }
+}
+
+/// Node 3 misses a chain whose first blocks are in these `hostile` slots, and is given four other versions of each.
+fn is_connected_despite_four_more_versions(hostile: &[u64]) -> bool {
+    let mut net = cluster(ScheduleKind::Clock, true, 1);
+    let (mut disk, mut tip) = (net.nodes[3].disk.clone(), None);
+    net.nodes[3].linked = false;
+    for &slot in hostile {
+        for version in 0..4 {
+            let sets = sign(&net, HOSTILE, slot, None, &[version]);
+            let (block, signer) = (id_of(&sets), key(HOSTILE).public());
+            let info = BlockInfo { block, parent: None, len: 1, signer };
+            disk.apply(Write::Set(sets[0].set())).unwrap();
+            disk.apply(Write::Block(info, vec![block.id.into()])).unwrap();
+        }
+        net.run_to_slot(slot);
+        let right = sign(&net, HOSTILE, slot, tip, b"right");
+        [1, 2].into_iter().for_each(|node| send(&mut net, node, Route::LATER_WAVE, &right[0]));
+        tip = Some(id_of(&right));
+    }
+    let tip = net.publish(10, tip, b"honest");
+    net.run(10_000);
+    net.restart(3, disk);
+    net.run(20_000);
+    assert!(net.nodes[3].disk.holds(tip));
+    net.nodes[3].saw(&Event::Connected(tip))
+}
+
+// Bug 728.
+#[test]
+fn four_more_versions_do_not_keep_out_the_parent_of_an_honest_block() {
+    assert!(is_connected_despite_four_more_versions(&[1]));
+}
+
+// Bug 728.
+#[test]
+#[should_panic(expected = "the earlier slot has no room")]
+fn nor_do_those_of_two_blocks_in_a_row_keep_out_its_grandparent() {
+    assert!(is_connected_despite_four_more_versions(&[1, 3]), "the earlier slot has no room");
+}
+
+// Bug 86.
+#[test]
+#[should_panic(expected = "the witness was never written")]
+fn a_version_that_came_on_a_full_disk_survives_a_restart() {
+    let mut net = cluster(ScheduleKind::Clock, true, 1);
+    let versions = versions(&net, 1, [2, 2], 0);
+    net.run_to_slot(1);
+    (net.nodes[1].linked, net.nodes[1].disk.full) = (false, true);
+    send(&mut net, 1, Route::LATER_WAVE, &versions[0][0]);
+    net.run(30_000);
+    net.nodes[1].disk.full = false;
+    net.restart(1, net.nodes[1].disk.clone());
+    send(&mut net, 1, Route::LATER_WAVE, &versions[1][0]);
+    net.run(10_000);
+    assert!(is_proved(&mut net, &versions), "the witness was never written");
 }
 
 const ROUTES: [Route; 4] = [Route::LATER_WAVE, Route::Push, Route::Repair, Route::Evidence];

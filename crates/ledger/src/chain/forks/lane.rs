@@ -251,6 +251,11 @@ impl LaneForks {
         self.in_slots(slot..=slot).count()
     }
 
+    /// Whether `block` is the parent of a block that is the only one held in its slot.
+    pub fn has_undisputed_child(&self, block: BlockRef) -> bool {
+        self.blocks.children(Some(block)).any(|child| self.versions(child.slot) == 1)
+    }
+
     /// The blocks of these slots.
     pub fn in_slots(&self, slots: RangeInclusive<Slot>) -> impl Iterator<Item = BlockInfo> {
         let from_first = self.blocks.range(first_of(*slots.start())..);

@@ -57,7 +57,7 @@ impl Tree {
         self.links.iter().copied()
     }
 
-    fn children(&self, parent: Option<BlockRef>) -> impl Iterator<Item = BlockRef> {
+    pub(super) fn children(&self, parent: Option<BlockRef>) -> impl Iterator<Item = BlockRef> {
         let from_parent = self.links.range((parent, first_of(Slot(0)))..);
         from_parent.take_while(move |link| link.0 == parent).map(|link| link.1)
     }
