@@ -78,3 +78,11 @@ that was left to try, the note of every skipped slot's leader. A note did not ye
 The argument of the two runs holds. What it shows is that a report cannot be had together with a bound on the proofs that are kept, and with "only against a leader". If leaders are
 listed, only the bound is at stake. The known issue spoke of a leader whom the node cannot tell, but it holds for a listed leader of an unopened slot too, and says so now.
 The review also found the restart before the root, which was fixed later. It checked the changed rule of the store's contract: the old one demanded the very loss that was the bug, and the new one is stricter.
+
+## A signer that the node has never heard of
+
+An independent review of the promises listed what was left: a node without the slot's epoch refused a proof whose signer has no stake in its own epochs, since anybody can make up such a key.
+It now takes the proof, as unconfirmed, once members with over a third of the stake have offered it. One of those is honest. The test is
+`a_node_without_a_slots_epoch_takes_its_proof_from_over_a_third_of_the_stake_and_from_no_less`. By arithmetic, each such proof takes some 800 polls among 2,000 equal stakes.
+
+That is still open for a follower, which hears only its upstreams. `a_follower_without_a_slots_epoch_takes_its_proof` is expected to fail. Left to try: take a trusted upstream's word.

@@ -71,3 +71,5 @@ An independent review found two faults, both fixed.
   `a_full_disk_and_a_restart_lose_no_witness_that_was_on_the_disk` and `a_prune_on_a_full_disk_loses_no_witness_although_the_reserve_takes_all_that_it_frees`.
 
 A start lists only the buckets on the way to the latest older witness, so their number does not slow it. The changed rule of the store's contract keeps all that the old one asserted, and adds to it.
+
+With the store as one log, the test that is expected to fail is `a_version_that_came_on_a_full_disk_survives_a_restart`.

@@ -273,13 +273,14 @@ fn a_joiner_gets_and_keeps_the_proof_of_a_skipped_slot_whose_epoch_it_lacks() {
     }
 }
 
-/// This is a limit of the second promise: anybody can make up such a key.
+// Bug 80.
 #[test]
-fn a_node_that_knows_neither_the_slot_nor_the_signer_takes_the_proof_only_once_it_has_the_epoch() {
+fn a_node_that_knows_neither_the_slot_nor_the_signer_confirms_the_proof_only_once_it_has_the_epoch()
+{
     let mut net = a_joiner_without_the_epoch(ScheduleKind::Clock, true, 0);
-    assert_eq!(listed(&net), []);
+    assert_eq!(listed(&net), [(LEADER, false)]);
     add(&mut net, WATCHED, epoch(5..=19, LEADER));
     send_proof(&mut net, WATCHED, FORMER);
     net.run(10_000);
-    assert_eq!(told(&net), [(LEADER, true)]);
+    assert_eq!(told(&net), [(LEADER, false), (LEADER, true)]);
 }

@@ -1,12 +1,13 @@
 //! Whether evidence is kept, compared and passed on depends on its signer, and not on what its slot is doing (E1 to E4).
 
 use kestrel_protocol::{
-    BlockInfo, Body, EpochSpec, Event, Message, Route, ScheduleKind, Shown, StoreReader,
-    ValidatorFile, Write,
+    BlockInfo, Body, EpochSpec, Event, FeedPolicy, Message, Route, ScheduleKind, Shown,
+    StoreReader, ValidatorFile, Write,
 };
 use kestrel_shred::{CodedSet, CodingRule, EquivocationProof, Lanes, SignedHeader, Slot};
 
 use crate::consensus_slots::{launch, open_at, sign};
+use crate::followers::follower;
 use crate::net::*;
 
 const HOSTILE: usize = 0;
@@ -330,6 +331,34 @@ fn a_node_without_a_slots_epoch_takes_its_proof_from_over_a_third_of_the_stake_a
         let aware = net.nodes.iter().filter(|it| !it.disk.recovered().proofs.is_empty());
         assert_eq!(aware.count(), if holders == 2 { 2 } else { 6 });
     }
+}
+
+// Bug 80.
+#[test]
+#[should_panic(expected = "no member vouches to a follower")]
+fn a_follower_without_a_slots_epoch_takes_its_proof() {
+    const LEAVER: usize = 9;
+    let mut net = Net::until(0, 4);
+    let members = net.cluster.epochs()[0].spec().validators.clone();
+    for member in HONEST {
+        net.nodes[member]
+            .protocol
+            .set_feed_policy(FeedPolicy { keys: Vec::new(), anyone_up_to: 1 });
+    }
+    let node = follower(&mut net, &HONEST);
+    for node in 0..=node {
+        let present = EpochSpec::new(onward(2), members.clone());
+        net.with(node, |it, now| it.add_epoch(now, present)).unwrap();
+    }
+    net.run_to_slot(2);
+    for member in HONEST {
+        let missed = EpochSpec::new(Slot(1)..=Slot(1), vec![validator(LEAVER, 1)]);
+        net.with(member, |it, now| it.add_epoch(now, missed)).unwrap();
+        send_proof(&mut net, member, LEAVER, 1);
+    }
+    net.run(60_000);
+    assert_eq!(net.nodes[0].disk.recovered().proofs.len(), 1);
+    assert!(!net.nodes[node].disk.recovered().proofs.is_empty(), "no member vouches to a follower");
 }
 
 /// Node 3 misses a chain whose first blocks are in these `hostile` slots, and is given four other versions of each.
