@@ -139,6 +139,7 @@ impl Ledger {
     /// Finishes whatever a crash may have interrupted.
     fn resume(&mut self, link: &mut Link, broadcast: &mut Broadcast) {
         self.resume_roots(link);
+        self.pass_roots_down(link, broadcast);
         // If the store has lost its note of what was forgotten, the first epoch would seem to govern those slots.
         self.forget_old_epochs(link, broadcast);
         self.note_first_known_slot(link, broadcast);

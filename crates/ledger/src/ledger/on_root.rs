@@ -111,6 +111,11 @@ impl Ledger {
 
     /// Tells the schedule how far consensus has got, by its roots.
     pub(super) fn follow_roots(&mut self, link: &mut Link, broadcast: &mut Broadcast) {
+        self.pass_roots_down(link, broadcast);
+        self.note_first_known_slot(link, broadcast);
+    }
+
+    pub(super) fn pass_roots_down(&self, link: &mut Link, broadcast: &mut Broadcast) {
         let (now, lanes) = (link.env.now, link.env.lanes());
         for lane in lanes.iter() {
             let root = self.forks[lane].root().map(|root| lanes.slot_of(root.slot));
@@ -118,7 +123,6 @@ impl Ledger {
             link.env.change_openings(lane, |openings| openings.follow_roots(now, root, named));
             broadcast.forget_below(lanes.place(root.map_or(Slot(0), Slot::next), lane));
         }
-        self.note_first_known_slot(link, broadcast);
     }
 
     /// The earliest start that the client named, if every lane has one.
