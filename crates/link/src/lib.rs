@@ -36,4 +36,4 @@ pub mod votes;
 pub mod wire;
 
 pub use link::{Change, Identity, Link, SWEEP_PERIOD};
-pub use moves::{PeersTime, Twin};
+pub use moves::{Moved, PeersTime, Twin};

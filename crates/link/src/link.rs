@@ -19,7 +19,7 @@ use crate::io::env::Env;
 use crate::io::outcome::DropReason;
 use crate::io::outputs::{Outputs, Transmit};
 use crate::io::run::Parcel;
-use crate::moves::{Moves, PeersTime, Twin};
+use crate::moves::{Moved, Moves, PeersTime, Twin};
 use crate::paths::Paths;
 use crate::paths::report::PathReport;
 use crate::peers::Peers;
@@ -202,6 +202,23 @@ impl Link {
     /// Tells the members from now on that this node is at `address`, wherever it is listed (M1). `None` ends that.
     pub fn announce_address(&mut self, address: Option<SocketAddr>) {
         self.moves.announce(&self.env, address);
+    }
+
+    /// The members that this node has found away from their listed addresses.
+    pub fn moves(&self) -> Vec<Moved> {
+        self.moves.found(&self.env)
+    }
+
+    /// Takes one of the [`moves`](Self::moves) of an earlier process (M5). Returns false, and does nothing, while
+    /// the member is not listed as it was then.
+    pub fn recall_move(&mut self, moved: Moved) -> bool {
+        self.moves.recall(&mut self.env, &mut self.out, moved)
+    }
+
+    /// Gives its `address` to the [unresolved](Cluster::unresolved) entry that has this `placeholder`.
+    pub fn resolve(&mut self, placeholder: SocketAddr, address: SocketAddr) {
+        Arc::make_mut(&mut self.env.cluster).resolve(placeholder, address);
+        self.out.peers.follow_addresses(&self.env.cluster, self.env.now);
     }
 
     /// Asks the other members for the time during the next seconds, and returns what they have told so far.

@@ -88,7 +88,7 @@ pub struct Config {
     /// first host must start as the validator. Set it on every further host. See `journal/hot-spare.md`.
     pub spare_key: Option<SecretKey>,
     /// The directory in which the node records takeovers, so that a wiped or restored data folder cannot undo one.
-    /// It is made at the first, and is by default `DATA_DIR.terms`. Give each host its own.
+    /// It also records where peers have moved. It is made when first needed, and is by default `DATA_DIR.terms`. Give each host its own.
     pub terms_dir: Option<PathBuf>,
     /// Where blocks are kept. [`Node::format`](crate::Node::format) makes it, and only one node can have it open.
     /// It is empty if there is no ledger.
@@ -229,6 +229,14 @@ impl Config {
     /// The data folder, or else [`StartError::NoFolder`].
     pub fn folder(&self) -> Result<&Path, StartError> {
         Some(&*self.data_dir).filter(|it| *it != "").ok_or(StartError::NoFolder)
+    }
+
+    /// The directory of the host's records. A test rig that has no real disk has none.
+    pub(crate) fn records_dir(&self) -> Option<PathBuf> {
+        self.terms_dir.clone().or_else(|| {
+            let folder = self.folder().ok().filter(|_| self.disk.is_none())?;
+            Some(folder.canonicalize().unwrap_or(folder.into()).with_added_extension("terms"))
+        })
     }
 
     /// The name of a field that is set, and that only a ledger could heed.

@@ -5,13 +5,14 @@ use std::io::{self, Read, Write};
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
-use kestrel_protocol::{BadCluster, Cluster, ValidatorFile};
+use kestrel_protocol::{BadCluster, Cluster, Unresolved, ValidatorFile};
 use kestrel_shred::SecretKey;
 use serde::Deserialize;
 use toml::de::{DeTable, DeValue, Deserializer};
 use zeroize::Zeroizing;
 
 use crate::net::host_name::resolve_address;
+use crate::net::listed_names::resolve_entries;
 
 /// No more than this is read of a key file.
 const MAX_KEY_FILE_BYTES: usize = 1024;
@@ -152,36 +153,46 @@ pub fn read_key_file(path: &Path) -> Result<SecretKey, FileError> {
 }
 
 /// Reads and checks a [`ValidatorFile`], written as TOML. It [looks up](resolve_address) any host names.
+/// One that does not resolve is [noted](Cluster::unresolved), and a node goes on looking it up.
 pub fn read_validator_file(path: &Path) -> Result<Cluster, FileError> {
-    let file = parse_validator_file(path)?;
-    with_file(path, || Ok(Cluster::new(file)?))
+    let (file, unresolved) = parse_and_resolve(path)?;
+    with_file(path, || Ok(Cluster::new(file)?.with_unresolved(unresolved)))
 }
 
 /// Like [`read_validator_file`], but does not check that the file makes a cluster.
 pub fn parse_validator_file(path: &Path) -> Result<ValidatorFile, FileError> {
+    parse_and_resolve(path).map(|(file, _)| file)
+}
+
+fn parse_and_resolve(path: &Path) -> Result<(ValidatorFile, Vec<Unresolved>), FileError> {
     with_file(path, || {
         let text = String::from_utf8(fs::read(path)?).or(Err(FileProblem::NotUtf8))?;
         let mut table = DeTable::parse(&text).map_err(|it| FileProblem::of_toml(&text, it))?;
-        resolve_host_names(table.get_mut())?;
-        ValidatorFile::deserialize(Deserializer::from(table)).map_err(|mut error| {
-            error.set_input(Some(&text));
-            Box::new(error).into()
-        })
+        let unresolved = resolve_host_names(table.get_mut())?;
+        ValidatorFile::deserialize(Deserializer::from(table))
+            .map_err(|mut error| {
+                error.set_input(Some(&text));
+                Box::new(error).into()
+            })
+            .map(|file| (file, unresolved))
     })
 }
 
-fn resolve_host_names(file: &mut DeTable) -> io::Result<()> {
+fn resolve_host_names(file: &mut DeTable) -> io::Result<Vec<Unresolved>> {
     let Some(DeValue::Array(entries)) = file.get_mut("validator").map(|it| it.get_mut()) else {
-        return Ok(());
+        return Ok(Vec::new());
     };
-    for entry in entries.iter_mut() {
-        if let DeValue::Table(entry) = entry.get_mut()
-            && let Some(DeValue::String(address)) = entry.get_mut("address").map(|it| it.get_mut())
-        {
-            *address = resolve_address(address)?.to_string().into();
-        }
+    let texts = Vec::from_iter(entries.iter_mut().filter_map(|entry| {
+        let DeValue::Table(entry) = entry.get_mut() else { return None };
+        let DeValue::String(text) = entry.get_mut("address")?.get_mut() else { return None };
+        Some(text)
+    }));
+    let written = Vec::from_iter(texts.iter().map(|it| &***it));
+    let (addresses, unresolved) = resolve_entries(&written, resolve_address)?;
+    for (text, address) in texts.into_iter().zip(addresses) {
+        *text = address.to_string().into();
     }
-    Ok(())
+    Ok(unresolved)
 }
 
 #[cfg(test)]

@@ -20,7 +20,9 @@ use crate::error::StartError;
 use crate::files;
 use crate::layers::Layers;
 use crate::net::link_watch::LinkWatch;
+use crate::net::listed_names::NameRetries;
 use crate::net::listener::{Listener, SocketOptions, bind_for, default_bind, every_interface};
+use crate::net::moves_record::MovesRecord;
 use crate::net::outbox::Outbox;
 use crate::net::readers::Readers;
 use crate::net::resolver::Resolver;
@@ -107,7 +109,7 @@ fn launch(
 ) -> Result<Transport, StartError> {
     let own_key = tenure.host.first().key;
     let listed = default_bind(layers.cluster(), &own_key, clock.now());
-    let listener = listen(&config, own_key, listed)?;
+    let listener = listen(&config, own_key, listed, layers.env.lacks_epoch_at(clock.now()))?;
     layers.announce_address(config.public_address);
     let (address, socket) = (listener.watch_address(), listener.socket.clone());
 
@@ -127,7 +129,21 @@ fn launch(
     let (hook, link_watch) = (config.hook.take(), LinkWatch::default());
     let workers = WorkerPool::new(config.max_worker_threads, mailer.clone());
     layers.use_workers(workers.offer(false));
-    let machine = Machine { listener, clock, hook, readers, outbox, link_watch, backing, workers };
+    let record = format!("{}-{own_key}.moves", config.cluster.id());
+    let moves = MovesRecord::read(config.records_dir().map(|dir| dir.join(record)));
+    let names = NameRetries::default();
+    let machine = Machine {
+        listener,
+        clock,
+        hook,
+        readers,
+        outbox,
+        link_watch,
+        names,
+        moves,
+        backing,
+        workers,
+    };
     let driver = Driver::new(layers, signing, machine, config.memory_bytes);
     let (alive, running) = watch::channel(());
     let run = move || {
@@ -145,6 +161,7 @@ fn listen(
     config: &Config,
     key: PublicKey,
     listed: Option<SocketAddr>,
+    lacks_epoch: bool,
 ) -> Result<Listener, StartError> {
     let has_upstreams = !config.upstreams.is_empty() || !config.trusted_upstreams.is_empty();
     let any_port = || has_upstreams.then(|| (every_interface(), 0).into());
@@ -158,5 +175,12 @@ fn listen(
         offloads: config.offloads,
         follows_epochs: configured.is_none(),
     };
-    Listener::bind(bind, options).map_err(|error| StartError::Bind(bind, error))
+    let listener = Listener::bind(bind, options).or_else(|error| match error.kind() {
+        // The running epoch may have given this port to another, and only a running node can be given that epoch.
+        io::ErrorKind::AddrInUse if lacks_epoch && options.follows_epochs => {
+            Listener::bind((bind.ip(), 0).into(), options)
+        }
+        _ => Err(error),
+    });
+    listener.map_err(|error| StartError::Bind(bind, error))
 }

@@ -40,6 +40,7 @@ pub use kestrel_ledger::io::storage::{
 };
 pub use kestrel_link::Identity;
 pub use kestrel_link::Link;
+pub use kestrel_link::cluster::Unresolved;
 pub use kestrel_link::cluster::auth::{Authenticator, NodeKeys, PathKeys};
 pub use kestrel_link::cluster::epoch::{
     BadEntry, Epoch, EpochDigest, EpochSpec, Member, Validator, ValidatorIndex,
@@ -82,6 +83,6 @@ pub use kestrel_link::wire::status::{BlockStatus, Need, Status};
 pub use kestrel_link::wire::stripes::{Errand, Grant, Hint, STRIPES, StripeSet, Wish};
 pub use kestrel_link::wire::trust::{AskEpoch, Decided, EpochName, EpochPart, UpstreamRoot};
 pub use kestrel_link::wire::vote::{MAX_VOTE_BYTES, Topic, VoteBody};
-pub use kestrel_link::{PeersTime, Twin};
+pub use kestrel_link::{Moved, PeersTime, Twin};
 pub use kestrel_shred::BlockInfo;
 pub use protocol::Protocol;

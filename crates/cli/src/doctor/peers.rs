@@ -90,6 +90,16 @@ async fn probe<'a>(config: &'a Config, file: &NodeFile) -> Result<Prober<'a>, Fi
             "correct key_file; if a later epoch has changed the key, give it with --epoch".into(),
         ));
     }
+    let is_listed = |at| cluster.epoch_at(now()).members().iter().any(|it| it.address == at);
+    if let Some(entry) = cluster.unresolved().iter().find(|it| is_listed(it.placeholder)) {
+        return Err(Finding::Failure(
+            format!(
+                "`{}` in the validator file does not resolve to one address of its own",
+                entry.name
+            ),
+            "correct the name or its DNS record; the node starts, and goes on looking it up".into(),
+        ));
+    }
     let listed = cluster.address(me, now());
     let bind = config.bind.or(config.public_address.map(bind_for)).unwrap_or(usual);
     let socket = match listen_on(bind, config.socket_buffer_bytes) {

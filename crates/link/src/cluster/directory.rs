@@ -87,6 +87,10 @@ impl Directory {
         self.holders[index.get()].found_at = to;
     }
 
+    pub(super) fn replace_address(&mut self, old: SocketAddr, new: SocketAddr) {
+        self.holders.iter_mut().filter(|it| it.address == old).for_each(|it| it.address = new);
+    }
+
     fn add_sender(&mut self, index: ValidatorIndex) {
         let (key, transport_key) = (self.keys[index.get()], self.holder(index).transport_key);
         if key.is_usable() && (transport_key == key || transport_key.is_usable()) {

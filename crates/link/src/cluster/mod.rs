@@ -13,6 +13,7 @@ pub(crate) mod path_keys;
 pub mod settings;
 pub mod size;
 mod spec;
+mod unresolved;
 mod written;
 
 use std::collections::BTreeSet;
@@ -27,6 +28,7 @@ use crate::cluster::epoch::{BadEntry, Epoch, EpochDigest, EpochSpec, ValidatorIn
 pub use crate::cluster::file::ValidatorFile;
 use crate::cluster::leaders::Rota;
 use crate::cluster::settings::{BadSettings, Settings};
+pub use crate::cluster::unresolved::Unresolved;
 use crate::schedule::Schedule;
 use crate::time::{SlotClock, Time, WallOffset, ms};
 use crate::wire::message::Digests;
@@ -136,6 +138,7 @@ pub struct Cluster {
     /// The epochs that the node once had, and must be given again.
     lost: Vec<EpochDigest>,
     directory: Arc<Directory>,
+    unresolved: Arc<[Unresolved]>,
     revision: u64,
 }
 
@@ -166,6 +169,7 @@ impl Cluster {
             lost: Vec::new(),
             kept_from: Slot(0),
             directory: Arc::default(),
+            unresolved: Arc::default(),
             revision: 0,
         };
         let ValidatorFile { last_slot, validators, leaders, .. } = file;

@@ -7,7 +7,7 @@
 //! mover ── Notice ──► peer ── Challenge, to the new address ──► mover ── Answer ──► peer
 //! ```
 //!
-//! Nothing is stored. The mover repeats its notices in *rounds*, which makes up for loss, restarts and absences alike.
+//! The mover repeats its notices in *rounds*, which makes up for loss, restarts and absences alike.
 //! A notice proves nothing, so one member may also send it about another. That is how two movers find each other, and
 //! how a node finds a [`Twin`]. See journal/moving-validators.md.
 
@@ -19,7 +19,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kestrel_shred::Slot;
+use kestrel_shred::{PublicKey, Slot};
 
 use self::budget::{Budget, Work};
 pub use self::survey::PeersTime;
@@ -48,6 +48,17 @@ pub struct Twin {
     pub term: u64,
     /// Whether its term, or else its announcement, is later than this node's, so that the members send to it.
     pub is_later: bool,
+}
+
+/// A member that is not at its listed address.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Moved {
+    /// Its key.
+    pub key: PublicKey,
+    /// Where it is listed.
+    pub listed: SocketAddr,
+    /// Where it has answered.
+    pub address: SocketAddr,
 }
 
 /// An address that has answered.
@@ -318,6 +329,31 @@ impl Moves {
         if self.movers.remove(&peer).is_some() {
             relocate(env, out, peer, None);
         }
+    }
+}
+
+/// What outlasts a process.
+impl Moves {
+    pub(crate) fn found(&self, env: &Env) -> Vec<Moved> {
+        let all = self.movers.iter().map(|(&peer, &Mover { at, listed, .. })| Moved {
+            key: *env.cluster.key(peer),
+            listed,
+            address: at.address,
+        });
+        all.filter(|it| it.address != it.listed).collect()
+    }
+
+    /// A recalled address is silent, so any other that answers replaces it, and the listed one is tried at once.
+    pub(crate) fn recall(&mut self, env: &mut Env, out: &mut Outputs, moved: Moved) -> bool {
+        let peer = env.cluster.index_of(&moved.key).filter(|&it| listed(env, it) == moved.listed);
+        let Some(peer) = peer else { return false };
+        if env.me != Some(peer) && !self.movers.contains_key(&peer) {
+            let rank = Rank { term: 0, since: Time(0) };
+            let at = Answered { address: moved.address, rank, asked_at: Time(0) };
+            self.movers.insert(peer, Mover { at, listed: moved.listed, told_of: peer });
+            relocate(env, out, peer, Some(moved.address));
+        }
+        true
     }
 }
 

@@ -12,7 +12,9 @@ use crate::disk::threads::DiskThreads;
 use crate::hook::{Hook, Wire};
 use crate::layers::Layers;
 use crate::net::link_watch::LinkWatch;
+use crate::net::listed_names::NameRetries;
 use crate::net::listener::Listener;
+use crate::net::moves_record::MovesRecord;
 use crate::net::outbox::{Datagrams, Outbox};
 use crate::net::readers::Readers;
 use crate::net::resolver::Resolver;
@@ -29,6 +31,8 @@ pub(crate) struct Machine {
     /// Packets wait here until the end of the turn.
     pub(crate) outbox: Outbox,
     pub(crate) link_watch: LinkWatch,
+    pub(crate) names: NameRetries,
+    pub(crate) moves: MovesRecord,
     pub(crate) backing: Backing,
     pub(crate) workers: WorkerPool,
 }

@@ -19,7 +19,7 @@ mod without_ledger;
 
 use std::time::{Duration, Instant};
 
-use kestrel_protocol::{Greeting, Time, ValidatorIndex};
+use kestrel_protocol::{Greeting, Time};
 use kestrel_shred::Slot;
 
 use self::core::{Core, Host};
@@ -170,21 +170,25 @@ impl Driver {
             });
             if host.link_watch.latest().send_drops > before.send_drops {
                 protocol.note_send_overflow();
-            } else if host.link_watch.latest().socket_drops > before.socket_drops {
+            }
+            if host.link_watch.latest().socket_drops > before.socket_drops {
                 protocol.note_overflow();
             }
         }
     }
 
-    /// Gives the outbox every validator's address, whenever one may have changed.
+    /// Gives the outbox and the record of moves every validator's address, whenever one may have changed.
     fn follow_addresses(&mut self) {
-        let (cluster, now) = (self.core.protocol.cluster(), self.core.now);
-        let epochs = Some((cluster.revision(), cluster.epoch_at(now).spec().first_slot));
+        let Core { protocol, now, host, .. } = &mut self.core;
+        host.names.poll(protocol, *now);
+        let cluster = protocol.cluster();
+        let epochs = Some((cluster.revision(), cluster.epoch_at(*now).spec().first_slot));
         if std::mem::replace(&mut self.addressed_by, epochs) != epochs {
-            let validators = (0..cluster.keys().len() as u32).map(ValidatorIndex);
-            let addresses = validators.map(|peer| cluster.address(peer, now));
-            self.core.host.outbox.addresses = addresses.collect();
+            host.moves.follow(protocol);
+            let cluster = protocol.cluster();
+            host.outbox.addresses = cluster.indices().map(|it| cluster.address(it, *now)).collect();
         }
+        host.moves.poll(*now);
     }
 
     fn receive(&mut self, inbox: &mut Inbox, max_datagrams: usize) -> usize {

@@ -8,9 +8,11 @@ pub(crate) mod host_name;
 pub(crate) mod link_watch;
 #[cfg(target_os = "linux")]
 mod linux_controls;
+pub(crate) mod listed_names;
 pub(crate) mod listener;
 mod load;
 mod message;
+pub(crate) mod moves_record;
 #[cfg_attr(target_os = "linux", path = "linux.rs")]
 #[cfg_attr(not(target_os = "linux"), path = "portable.rs")]
 mod os;

@@ -17,7 +17,7 @@ use kestrel_shred::PublicKey;
 use crate::net::socket::Socket;
 
 /// The least time between two lookups of one name.
-const LOOKUP_PERIOD: Duration = Duration::from_secs(3);
+pub(super) const LOOKUP_PERIOD: Duration = Duration::from_secs(3);
 
 /// A node through which a follower follows. As text it is `host:port`, or `key@host:port`.
 #[derive(Clone, Debug, PartialEq, Eq, serde::Deserialize)]
@@ -234,7 +234,7 @@ fn look_up(name: impl ToSocketAddrs, bound: SocketAddr) -> io::Result<Found> {
 }
 
 /// The source that the system gives a datagram for `to`. Connecting a UDP socket sends nothing.
-fn source_ip(bound: IpAddr, to: SocketAddr) -> io::Result<IpAddr> {
+pub(super) fn source_ip(bound: IpAddr, to: SocketAddr) -> io::Result<IpAddr> {
     let socket = UdpSocket::bind((bound, 0))?;
     socket.connect(to)?;
     Ok(socket.local_addr()?.ip().to_canonical())

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use kestrel_protocol::Unresolved;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use socket2::{Domain, SockRef, Type};
 
@@ -102,6 +103,8 @@ impl Socket {
     /// through a mapped address.
     pub fn route(&self, peer: SocketAddr) -> SocketAddr {
         match (self.address, peer) {
+            // The system refuses port 0, so nothing leaves the machine.
+            _ if Unresolved::is_placeholder(peer) => (peer.ip(), 0).into(),
             (SocketAddr::V6(_), SocketAddr::V4(v4)) => (v4.ip().to_ipv6_mapped(), v4.port()).into(),
             _ => peer,
         }

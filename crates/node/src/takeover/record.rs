@@ -65,11 +65,7 @@ pub(super) struct Record(Option<PathBuf>);
 
 impl Record {
     pub(super) fn of(config: &Config, validator: PublicKey) -> Self {
-        let beside_folder = || {
-            let folder = config.folder().ok().filter(|_| config.disk.is_none())?;
-            Some(folder.canonicalize().unwrap_or(folder.into()).with_added_extension("terms"))
-        };
-        let dir = config.terms_dir.clone().or_else(beside_folder);
+        let dir = config.records_dir();
         Self(dir.map(|it| it.join(format!("{}-{validator}", config.cluster.id()))))
     }
 

@@ -1,9 +1,12 @@
 //! Machines with several addresses, and nodes that are not at their listed ones.
 
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
-use std::thread;
+use std::{fs, thread};
 
-use kestrel_node::{Error, FeedPolicy, Node, address_advice, generate_key};
+use kestrel_node::{
+    Cluster, Error, FeedPolicy, Node, address_advice, generate_key, read_validator_file,
+};
+use kestrel_protocol::Unresolved;
 
 use crate::rig::{Rig, contents, free_address, pause, publish, run};
 
@@ -76,12 +79,69 @@ fn a_node_that_listens_elsewhere_than_it_is_listed_says_so_until_it_announces_th
     assert_found_at(&rig, &peer, elsewhere);
 }
 
-// The way round bug 298.
 #[test]
 fn a_validator_whose_first_port_another_has_taken_is_found_at_a_free_one() {
     let rig = Rig::new(2);
     let _taken = UdpSocket::bind(rig.file.validators[1].address).unwrap();
     assert_found_at(&rig, &rig.start(0), free_address(Ipv4Addr::LOCALHOST.into()));
+}
+
+// Bug 727.
+#[test]
+fn movers_find_each_other_after_a_restart_although_no_listed_address_answers() {
+    let rig = Rig::new(3);
+    let moved = [(); 2].map(|()| free_address(Ipv4Addr::LOCALHOST.into()));
+    let start = |index: usize| {
+        let mut config = rig.config(index);
+        config.public_address = Some(moved[index]);
+        Node::start(config).unwrap()
+    };
+    let has_recorded = |index: usize| {
+        let name = format!("{index}.terms/{}-{}.moves", rig.file.cluster, rig.keys[index].public());
+        rig.folder.path().join(name).exists()
+    };
+    let nodes = [start(0), start(1), rig.start(2)];
+    run(async {
+        while !(has_recorded(0) && has_recorded(1)) {
+            pause().await;
+        }
+        for node in nodes {
+            node.shutdown().await;
+        }
+        Ok(())
+    });
+    run(pass_a_block(&start(0), &start(1)));
+}
+
+// Bug 724.
+#[test]
+fn a_node_starts_although_a_peers_name_does_not_resolve() {
+    let rig = Rig::new(3);
+    let (path, third) = (rig.folder.path().join("file"), rig.file.validators[2].address);
+    // A name with an empty label fails without any server being asked.
+    let text = toml::to_string(&rig.file).unwrap().replace(&third.to_string(), "no..where:1");
+    fs::write(&path, text).unwrap();
+    let mut config = rig.config(0);
+    config.cluster = read_validator_file(&path).unwrap();
+    run(pass_a_block(&Node::start(config).unwrap(), &rig.start(1)));
+}
+
+// Bug 724.
+#[test]
+fn names_that_did_not_resolve_at_the_start_are_used_once_they_do() {
+    let rig = Rig::new(2);
+    let mut file = rig.file.clone();
+    let names = Vec::from_iter(file.validators.iter_mut().enumerate().map(|(position, entry)| {
+        let port = entry.address.port();
+        entry.address = Unresolved::placeholder(position, port);
+        Unresolved { name: format!("localhost:{port}"), placeholder: entry.address }
+    }));
+    let [leader, other] = [0, 1].map(|index| {
+        let mut config = rig.config(index);
+        config.cluster = Cluster::new(file.clone()).unwrap().with_unresolved(names.clone());
+        Node::start(config).unwrap()
+    });
+    run(pass_a_block(&leader, &other));
 }
 
 /// Starts validator 1 with this public address, at which it must get a block of the `leader`.

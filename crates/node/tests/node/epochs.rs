@@ -113,7 +113,6 @@ fn a_validator_that_waits_for_its_new_port_lets_go_of_its_old_one() {
 
 // Bug 298.
 #[test]
-#[should_panic(expected = "it cannot be given its epoch")]
 fn a_validator_starts_on_an_empty_disk_although_another_now_has_its_first_port() {
     let rig = Rig::until(0, 2);
     let nodes = exchange_ports(&rig);

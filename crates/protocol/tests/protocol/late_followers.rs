@@ -1,8 +1,9 @@
 //! Followers that fall behind together (F6).
 
-use kestrel_protocol::{Body, FeedPolicy, Message, ValidatorFile};
+use kestrel_protocol::{Body, Counter, FeedPolicy, Message, ScheduleKind, ValidatorFile};
 use kestrel_shred::{BlockRef, Lanes, Slot};
 
+use crate::consensus_slots::{launch, open_at, publish};
 use crate::followers::{allow, follower, open_net};
 use crate::net::*;
 use crate::traffic::message;
@@ -380,4 +381,37 @@ fn as_many_unfed_followers_as_there_are_lanes_all_learn_of_a_block_after_a_quiet
     let block = net.publish(lanes.first_place(Slot(20)).0, None, &bytes(2000, 0));
     net.run(5000);
     assert_eq!(followers.map(|it| net.nodes[it].completed(block).is_some()), [true; 4]);
+}
+
+// Bug 811.
+#[test]
+fn a_follower_stays_current_and_keeps_its_feeder_if_finality_takes_more_blocks_than_it_can_keep() {
+    for lag in [4, 8] {
+        let (schedule, max_block_bytes) = (ScheduleKind::Consensus, 1_000_000);
+        let mut net = launch(ValidatorFile { schedule, max_block_bytes, ..file([1; 4]) });
+        let (node, mut chain) = (4, Vec::new());
+        net.add_node();
+        net.restart(node, Disk::default());
+        for upstream in [1, 2] {
+            allow(&mut net, upstream, &[], 1);
+            net.with(node, |protocol, now| {
+                let number = protocol.add_trusted_upstream(now, key(upstream).public());
+                protocol.locate_upstream(now, number, vec![address(upstream)]);
+            });
+        }
+        for count in 0..30 {
+            let slot = net.cluster.clock().next_after(net.now).0;
+            net.run_to_slot(slot);
+            (0..4).for_each(|validator| open_at(&mut net, validator, slot, 0));
+            chain.push(publish(&mut net, 0, slot, chain.last().copied(), max_block_bytes));
+            if let Some(&root) = chain.iter().rev().nth(lag) {
+                net.finalize(0..4, root);
+            }
+            for _ in 0..7 {
+                net.run(50);
+                assert!(count < 15 || net.is_current(node), "lag {lag}, block {count}");
+            }
+        }
+        assert_eq!(net.nodes[node].protocol.counters()[Counter::FeedsWithheld], 0);
+    }
 }

@@ -1,0 +1,161 @@
+//! The host names in a validator file.
+//!
+//! Each belongs to another operator, so one that is of no use harms only its own entry. That gets a placeholder for an
+//! address, and the running node looks the name up again until it resolves.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::thread::{self, JoinHandle};
+
+use kestrel_protocol::{Link, Time, Unresolved};
+
+use crate::net::host_name::{port_of_name, resolve_address};
+use crate::net::resolver::{LOOKUP_PERIOD, source_ip};
+
+/// The address of each entry, given as it is `written`, and the names among those that have got a placeholder.
+/// It fails only for a mistake in the file itself.
+pub(crate) fn resolve_entries(
+    written: &[&str],
+    look_up: impl Fn(&str) -> io::Result<SocketAddr>,
+) -> io::Result<(Vec<SocketAddr>, Vec<Unresolved>)> {
+    let found = BTreeMap::from_iter(written.iter().filter_map(|&it| Some((it, look_up(it).ok()?))));
+    let all = Vec::from_iter(found.values().copied());
+    let mut seen = BTreeSet::new();
+    let shared = BTreeSet::from_iter(all.iter().filter(|&it| !seen.insert(it)));
+    let (mut addresses, mut unresolved) = (Vec::new(), Vec::new());
+    for (position, &name) in written.iter().enumerate() {
+        if let Ok(address) = name.parse() {
+            addresses.push(address);
+            continue;
+        }
+        let placeholder = Unresolved::placeholder(position, port_of_name(name)?);
+        // A file that lists an address twice is refused, so such a name gets its address once the node runs.
+        let own = found.get(name).filter(|it| !shared.contains(it));
+        let address = own.and_then(|&it| as_peers_see(name, it, &all, written.len()).ok());
+        if address.is_none() {
+            unresolved.push(Unresolved { name: name.into(), placeholder });
+        }
+        addresses.push(address.unwrap_or(placeholder));
+    }
+    Ok((addresses, unresolved))
+}
+
+/// Many systems resolve the machine's own `name` to a loopback address, which no other machine can reach. Unless the
+/// whole cluster is on loopback, the name then stands for the address from which this machine reaches its peers.
+/// `known` has the addresses that have been found for the file's `entries`, this one among them.
+fn as_peers_see(
+    name: &str,
+    found: SocketAddr,
+    known: &[SocketAddr],
+    entries: usize,
+) -> io::Result<SocketAddr> {
+    let elsewhere = || known.iter().filter(|it| !it.ip().is_loopback());
+    let is_all_local = || elsewhere().next().is_none() && known.len() >= entries.min(2);
+    if !found.ip().is_loopback() || name.starts_with("localhost:") || is_all_local() {
+        return Ok(found);
+    }
+    let any = |to: SocketAddr| match to {
+        SocketAddr::V4(_) => IpAddr::from(Ipv4Addr::UNSPECIFIED),
+        SocketAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
+    };
+    let own = elsewhere().find_map(|&to| source_ip(any(to), to).ok());
+    own.map(|ip| (ip, found.port()).into()).ok_or_else(|| {
+        io::Error::other(format!("`{name}` is this machine, which has no route to any peer"))
+    })
+}
+
+/// What each name's lookup has given, by its placeholder.
+type Found = Vec<(SocketAddr, io::Result<SocketAddr>)>;
+
+/// Looks the unresolved names up again, on a thread that nobody waits for.
+#[derive(Default)]
+pub(crate) struct NameRetries {
+    lookup: Option<JoinHandle<Found>>,
+    due_at: Time,
+    /// Only the failures of the first try are logged.
+    has_tried: bool,
+}
+
+impl NameRetries {
+    pub(crate) fn poll(&mut self, link: &mut Link, now: Time) {
+        if let Some(lookup) = self.lookup.take_if(|it| it.is_finished()) {
+            for (placeholder, found) in lookup.join().unwrap_or_default() {
+                match found {
+                    Ok(address) => link.resolve(placeholder, address),
+                    Err(_) if self.has_tried => {}
+                    Err(error) => {
+                        tracing::warn!(%error, shown_as = %placeholder, "a validator counts as down until its name resolves");
+                    }
+                }
+            }
+            (self.has_tried, self.due_at) = (true, now + LOOKUP_PERIOD);
+        }
+        let cluster = link.cluster();
+        if !cluster.unresolved().is_empty() && self.lookup.is_none() && now >= self.due_at {
+            let is_needed = |it: &&Unresolved, listed: &[_]| listed.contains(&it.placeholder);
+            let heard = cluster.known().filter(|&it| cluster.hears(it, now));
+            let listed = Vec::from_iter(heard.map(|it| cluster.listed_address(it, now)));
+            let names = cluster.unresolved().iter().filter(|it| is_needed(it, &listed));
+            let names = Vec::from_iter(names.cloned());
+            self.due_at = now + LOOKUP_PERIOD;
+            if !names.is_empty() {
+                let thread = thread::Builder::new().name("kestrel-resolve".into());
+                self.lookup = thread.spawn(move || look_up_again(&names, &listed)).ok();
+            }
+        }
+    }
+}
+
+fn look_up_again(names: &[Unresolved], listed: &[SocketAddr]) -> Found {
+    let found = Vec::from_iter(names.iter().map(|it| resolve_address(&it.name)));
+    let known = listed.iter().chain(found.iter().flatten()).copied();
+    let known = Vec::from_iter(known.filter(|&it| !Unresolved::is_placeholder(it)));
+    let settle = |(it, found): (&Unresolved, io::Result<_>)| {
+        (
+            it.placeholder,
+            found.and_then(|found| as_peers_see(&it.name, found, &known, listed.len())),
+        )
+    };
+    names.iter().zip(found).map(settle).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The entries' addresses, with `?` for a placeholder.
+    fn resolved(written: &[&str]) -> io::Result<Vec<String>> {
+        let look_up = |text: &str| {
+            let text = text.replace("own", "127.0.1.1").replace("localhost", "127.0.0.1");
+            text.replace("peer", "192.0.2.1").parse().map_err(io::Error::other)
+        };
+        let (addresses, unresolved) = resolve_entries(written, look_up)?;
+        let show = |address: SocketAddr| match unresolved.iter().any(|it| it.placeholder == address)
+        {
+            true => "?".into(),
+            false => address.to_string(),
+        };
+        Ok(addresses.into_iter().map(show).collect())
+    }
+
+    // Bug 724.
+    #[test]
+    fn a_name_without_an_address_of_its_own_harms_only_its_entry() {
+        assert_eq!(resolved(&["peer:1", "gone:1"]).unwrap(), ["192.0.2.1:1", "?"]);
+        assert_eq!(resolved(&["peer:1", "192.0.2.1:1"]).unwrap(), ["?", "192.0.2.1:1"]);
+        assert_eq!(resolved(&["peer:1", "peer:1"]).unwrap(), ["192.0.2.1:1"; 2]);
+        assert!(resolved(&["peer:1", "gone"]).is_err());
+    }
+
+    // Bug 818.
+    #[test]
+    fn the_machines_own_name_stands_for_loopback_only_in_a_local_cluster() {
+        for peer in ["peer:2", "gone:2"] {
+            assert!(!resolved(&["own:1", peer]).unwrap()[0].starts_with("127."), "{peer}");
+        }
+        assert_eq!(resolved(&["own:1"]).unwrap(), ["127.0.1.1:1"]);
+        assert_eq!(resolved(&["own:1", "own:2", "gone:3"]).unwrap()[0], "127.0.1.1:1");
+        assert_eq!(resolved(&["localhost:1", "peer:2"]).unwrap()[0], "127.0.0.1:1");
+    }
+}
