@@ -215,14 +215,16 @@ impl Reception {
         (!has_begun).then(|| earliest.max(named_at + self.overtaking_time()))
     }
 
-    /// How far the feed has got with those of `slots` that it has anything to say of.
+    /// How far the feed has got with those of `slots` that it has anything to say of. A feed never repeats
+    /// itself, so it has also passed a slot once this node has `dropped` some of that.
     pub(crate) fn progress(
         &self,
         env: &Env,
         slots: impl Iterator<Item = Slot>,
+        dropped: impl Fn(Slot) -> Option<Time>,
     ) -> BTreeMap<Slot, Fed> {
         let fed = |slot| Fed {
-            passed_at: self.passed_at(env, slot),
+            passed_at: self.passed_at(env, slot).min(dropped(slot).unwrap_or(Time::NEVER)),
             reached_set: self.reached.get(&slot).map(|&(_, number)| number),
             is_behind: self.is_behind(env, slot),
         };

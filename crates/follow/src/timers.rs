@@ -33,7 +33,8 @@ impl Follow {
     pub fn brief_fetcher(&self, link: &Link, broadcast: &mut Broadcast) {
         let (env, fetcher) = (&link.env, &mut broadcast.fetcher);
         if env.now >= fetcher.wake_at() {
-            fetcher.set_feed(self.upstreams.reception.progress(env, fetcher.places(env)));
+            let dropped = |slot| broadcast.ingest.feed_dropped_at(slot);
+            fetcher.set_feed(self.upstreams.reception.progress(env, fetcher.places(env), dropped));
             fetcher.set_guests(self.greeter.all());
         }
     }

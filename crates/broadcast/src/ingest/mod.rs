@@ -70,6 +70,11 @@ pub struct Ingest {
 }
 
 impl Ingest {
+    /// When this node first dropped a shred of its feed of `slot`, which had waited too long for the slot to be opened.
+    pub fn feed_dropped_at(&self, slot: Slot) -> Option<Time> {
+        self.unopened.feed_dropped_at(slot)
+    }
+
     /// Decides whether a new set may enter (I2). Unasked, a node takes only sets of live slots that
     /// fit with those it has, which bounds both its memory and its signature checks.
     pub(crate) fn check_new_set(

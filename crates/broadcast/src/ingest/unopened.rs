@@ -6,12 +6,13 @@
 //! takes no second place.
 
 use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 
 use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::env::Env;
-use kestrel_link::wire::packet::{Body, Packet};
+use kestrel_link::time::Time;
+use kestrel_link::wire::packet::{Body, Packet, Route};
 use kestrel_shred::{PAYLOAD_BYTES, SetId, Slot};
 use rustc_hash::FxHashMap;
 
@@ -19,6 +20,9 @@ use rustc_hash::FxHashMap;
 /// its waves, and never for fewer than `FEWEST_PLACES`.
 const PLACES_PER_DATA_SHRED: usize = 4;
 const FEWEST_PLACES: usize = 4096;
+
+/// For so many slots it is remembered that their feed was dropped. That is 16 in each of the most lanes.
+const DROPPED_FEEDS: usize = 4096;
 
 /// A packet's slot, sender and MAC, which all its copies share.
 type Identity = (Slot, ValidatorIndex, u64);
@@ -41,6 +45,9 @@ pub(crate) struct Unopened {
     /// The length of each queue, with its sender.
     lengths: BTreeSet<(usize, ValidatorIndex)>,
     arrivals: u64,
+    /// When a shred of each slot's feed was first dropped for want of room, and those slots from the earliest on.
+    feed_dropped_at: FxHashMap<Slot, Time>,
+    dropped_feeds: VecDeque<Slot>,
 }
 
 impl Unopened {
@@ -63,9 +70,27 @@ impl Unopened {
         let data_shreds = env.cluster.largest_block_bytes() / PAYLOAD_BYTES;
         let is_full = self.packets.len() > (PLACES_PER_DATA_SHRED * data_shreds).max(FEWEST_PLACES);
         if is_full && let Some(&(_, heaviest)) = self.lengths.last() {
-            self.drop_oldest(heaviest);
+            let (slot, dropped) = self.drop_oldest(heaviest);
+            if matches!(dropped.body, Body::Shred(Route::Feed, _)) {
+                self.note_dropped_feed(env.now, slot);
+            }
         }
         is_full
+    }
+
+    fn note_dropped_feed(&mut self, now: Time, slot: Slot) {
+        self.feed_dropped_at.entry(slot).or_insert_with(|| {
+            self.dropped_feeds.push_back(slot);
+            now
+        });
+        let is_full = self.dropped_feeds.len() > DROPPED_FEEDS;
+        if let Some(earliest) = self.dropped_feeds.pop_front_if(|_| is_full) {
+            self.feed_dropped_at.remove(&earliest);
+        }
+    }
+
+    pub(crate) fn feed_dropped_at(&self, slot: Slot) -> Option<Time> {
+        self.feed_dropped_at.get(&slot).copied()
     }
 
     /// Takes out the packets of the slots that `picked` picks among `slots`, in the order in which to handle them.
@@ -106,10 +131,10 @@ impl Unopened {
         }
     }
 
-    fn drop_oldest(&mut self, sender: ValidatorIndex) {
+    fn drop_oldest(&mut self, sender: ValidatorIndex) -> (Slot, Packet) {
         let oldest = self.change_queue(sender, BTreeMap::pop_first);
         let (_, (slot, tag)) = oldest.expect("no queue is empty");
-        self.packets.remove(&(slot, sender, tag));
+        (slot, self.packets.remove(&(slot, sender, tag)).expect("it was queued").packet)
     }
 
     fn change_queue<T>(

@@ -3,7 +3,7 @@
 use std::net::UdpSocket;
 use std::sync::Arc;
 
-use kestrel_node::protocol::{BadCluster, NotReady, Recovered, Write};
+use kestrel_node::protocol::{BadCluster, NotReady, Recovered, ScheduleKind, Write};
 use kestrel_node::store::Reader;
 use kestrel_node::{BlockRef, EpochSpec, Error, Event, Node, Slot, Start, StartError};
 use kestrel_testkit::{FrailDisk, Image};
@@ -121,6 +121,16 @@ fn a_validator_starts_on_an_empty_disk_although_another_now_has_its_first_port()
         Ok(())
     });
     std::fs::remove_dir_all(rig.config(0).data_dir).unwrap();
+    assert!(Node::start(rig.config(0)).is_ok(), "it cannot be given its epoch");
+}
+
+// Bug 298.
+#[test]
+#[should_panic(expected = "it cannot be given its epoch")]
+fn under_consensus_a_validator_starts_although_another_may_have_its_first_port() {
+    let mut rig = Rig::until(0, 2);
+    rig.file.schedule = ScheduleKind::Consensus;
+    let _taken = UdpSocket::bind(rig.file.validators[0].address).unwrap();
     assert!(Node::start(rig.config(0)).is_ok(), "it cannot be given its epoch");
 }
 

@@ -113,7 +113,10 @@ impl Protocol {
             match &output {
                 Output::Set(coded) => follow.feed(link, broadcast, coded),
                 Output::Received { from, route, shred, is_useful } => {
-                    follow.note_reception(link, *from, *route, shred, *is_useful)
+                    // A feeder is not judged by a block whose feed this node has itself dropped.
+                    let is_kept =
+                        broadcast.ingest.feed_dropped_at(shred.signed_header().slot).is_none();
+                    follow.note_reception(link, *from, *route, shred, *is_useful && is_kept)
                 }
                 Output::Link(Change::PeerForgotten(peer)) => follow.forget_peer(*peer),
                 _ => {}

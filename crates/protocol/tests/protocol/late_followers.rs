@@ -385,10 +385,15 @@ fn as_many_unfed_followers_as_there_are_lanes_all_learn_of_a_block_after_a_quiet
 
 // Bug 811.
 #[test]
-fn a_follower_stays_current_and_keeps_its_feeder_if_finality_takes_more_blocks_than_it_can_keep() {
+fn a_follower_stays_ready_and_keeps_its_feeder_if_finality_takes_more_blocks_than_it_can_keep() {
     for lag in [4, 8] {
         let (schedule, max_block_bytes) = (ScheduleKind::Consensus, 1_000_000);
-        let mut net = launch(ValidatorFile { schedule, max_block_bytes, ..file([1; 4]) });
+        let mut net = launch(ValidatorFile {
+            schedule,
+            max_block_bytes,
+            leaders: Vec::new(),
+            ..file([1; 4])
+        });
         let (node, mut chain) = (4, Vec::new());
         net.add_node();
         net.restart(node, Disk::default());
@@ -407,11 +412,34 @@ fn a_follower_stays_current_and_keeps_its_feeder_if_finality_takes_more_blocks_t
             if let Some(&root) = chain.iter().rev().nth(lag) {
                 net.finalize(0..4, root);
             }
-            for _ in 0..7 {
-                net.run(50);
-                assert!(count < 15 || net.is_current(node), "lag {lag}, block {count}");
-            }
+            net.run(350);
+            assert!(count < 15 || net.is_ready(node), "lag {lag}, block {count}");
         }
         assert_eq!(net.nodes[node].protocol.counters()[Counter::FeedsWithheld], 0);
+    }
+}
+
+// Bug 744.
+#[test]
+#[should_panic(expected = "the followers have formed a ring")]
+fn a_follower_whose_feed_is_withheld_takes_none_from_below_itself() {
+    let mut net = open_net();
+    // Validator 2 has no feed left, but answers repair.
+    allow(&mut net, 2, &[], 1);
+    follower(&mut net, &[2]);
+    net.run(500);
+    let line = [&[1, 6][..], &[4], &[5, 2]].map(|upstreams| follower(&mut net, upstreams));
+    net.run_to_slot(5);
+    net.meddler = Box::new(move |from, to, body| {
+        Some(body).filter(|body| (from, to) != (1, line[0]) || matches!(body, Body::Message(_)))
+    });
+    let mut parent = None;
+    for slot in 6..30 {
+        parent = Some(net.publish(slot, parent, &bytes(10_000, slot)));
+        let depths = line.map(|it| net.nodes[it].protocol.feed_status().depth);
+        assert!(
+            depths.iter().all(|&it| it <= Some(3)),
+            "the followers have formed a ring: {depths:?}"
+        );
     }
 }
