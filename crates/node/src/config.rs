@@ -27,7 +27,7 @@ pub struct History {
     /// S3 bucket as one. It must have been made with [`init_archive`](kestrel_store::init_archive).
     /// Once blocks have moved, the node refuses any archive but that one, or a full copy of it.
     pub archive: Arc<dyn Archive>,
-    /// The most bytes of block files to keep locally. The root and the blocks above it always stay.
+    /// The most bytes of block files to keep locally. The root and the blocks above it are the last to move.
     pub local_limit_bytes: u64,
 }
 
