@@ -14,17 +14,19 @@ A node gave up its old port only if another member was listed at its whole old a
 
 A node that cannot open its new port always gives up the old one. That removes the condition.
 
+A node that lacks the running epoch starts on any port if its listed one is taken, and moves when it has that epoch. Its listed port is then known to be out of date.
+
 ## What is left
 
-A start still fails if the port that the node believes to be its own is taken. Listening elsewhere instead would turn every mistaken port from a clear refusal into a node that runs and is never heard, and `calls.rs` demands that refusal. So it was not done.
+If slots follow consensus, a node cannot tell at its start whether it lacks an epoch. So its start still fails if the port that it believes to be its own is taken. Listening elsewhere instead would turn every mistaken port from a clear refusal into a node that runs and is never heard, and `calls.rs` demands that refusal. So it was not done.
 
 ## Tests
 
-`a_validator_that_waits_for_its_new_port_lets_go_of_its_old_one` fails without the fix. `a_validator_starts_on_an_empty_disk_although_another_now_has_its_first_port` is expected to fail, and shows what is left.
+`a_validator_that_waits_for_its_new_port_lets_go_of_its_old_one` fails without the fix. `a_validator_starts_on_an_empty_disk_although_another_now_has_its_first_port` fails without it too. `under_consensus_a_validator_starts_although_another_may_have_its_first_port` is expected to fail, and shows what is left.
 
 ## Cost
 
-While its new port is taken, a node is no longer reached at the old one by peers that lack the epoch.
+While its new port is taken, a node is no longer reached at the old one by peers that lack the epoch. A second copy of a running validator that lacks the running epoch is no longer stopped by its port.
 
 ## Failed tries
 
