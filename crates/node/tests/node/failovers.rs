@@ -221,7 +221,7 @@ impl Search {
 }
 
 fn search(has_signer: bool) {
-    let seeds = std::env::var("FAILOVER_SEEDS").unwrap_or("0..4".into());
+    let seeds = std::env::var("FAILOVER_SEEDS").unwrap_or("0..6".into());
     let (first, end) = seeds.split_once("..").unwrap();
     for seed in first.parse().unwrap()..end.parse().unwrap() {
         println!("seed {seed}");
