@@ -5,5 +5,5 @@
 - **Cause:** A seal needed fresh space, and writes put all that the moves freed into the open segment.
 - **Fix:** The archiver seals it from the reserve. See [the way out](../the-way-out-of-a-full-disk.md).
 - **Test:** `final_blocks_are_taken_again_whatever_has_filled_the_disk_and_goes_on_asking_for_room`, and `record/outage_fills_ext4_and_xfs.py`.
-- **Left:** `record/known_660_full_disk_with_lanes.py` still fails at times, on its disk of 300 kB alone. In 3 of 8 runs such a node stopped a few slots short, with every segment moved and an index of 136 kB. The reserve counts some 24 kB more than that node needs, which would only put the end off, since the index never moves.
+- **Left:** `record/known_660_full_disk_with_lanes.py` still fails at times, on its disk of 300 kB alone. That node stopped a few slots short in one run of two. So did two of six in a shorter trial, with every segment moved and an index of 136 kB. The reserve counts some 24 kB more than that node needs, which would only put the end off, since the index never moves.
 - **Cost:** The reserve is 32 KiB larger, and with an archive up to 4 MiB more.
