@@ -37,3 +37,19 @@ The last row is from before the work on [bug 560](560-overloaded-lanes-accept-bl
 | State the allowance that holds | Done. Its term of 1.5 s is from full nodes in `kestrel bench`, which take 225 MB at 160 MB/s and 320 at 250. |
 
 The pool's test is `the_blocks_that_stay_in_memory_do_not_keep_the_buffers_of_a_burst`. Its three older tests changed only their calls. No test in the repository measures the allowance.
+
+## Under overload (open)
+
+`tests/bugs/record/known_561_overloaded_transport_memory.py` measures it. In four runs a node took 198 to 222 MB. The allowance follows the rate that is accepted, and was 166 to 235 MB, so one run passed.
+
+This is one node's peak under `heaptrack`, with `memory_bytes` of 20 MB.
+
+| | MB |
+| --- | --- |
+| slabs: the whole blocks, the node's own, those kept for partners, and idle ones | 77 |
+| the reader's queue | 25 |
+| the API's buffers, for blocks that wait to be taken | 22 |
+| all else on the heap | 33 |
+| resident beyond the heap, with the profiler's own | 37 |
+
+No one part is to blame, so a fix needs one budget across the API, the reader and the broadcast. None was built. The rebuilt sets of unfinished blocks are also counted nowhere, although they were small here.

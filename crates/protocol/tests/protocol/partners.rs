@@ -4,14 +4,14 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use kestrel_protocol::{
-    BlockStatus, Body, Counter, MAX_DATAGRAM_BYTES, Message, Need, RelayMapId, Route, ShredBitmap,
-    Status, ValidatorFile, default_map,
+    BlockStatus, Body, Counter, KeyPrefix, MAX_DATAGRAM_BYTES, Message, Need, RelayMapId, Route,
+    ShredBitmap, Status, ValidatorFile, default_map,
 };
 use kestrel_shred::{BareShred, BlockRef, Slot};
 use proptest::prelude::*;
 
 use crate::net::{Net, Sent, bytes, file, id_of, key, ms};
-use crate::traffic::{announcement, first_wave_shred, is_push, status_in, status_of};
+use crate::traffic::{announcement, first_wave_shred, is_push, status_in, status_of, wave_shred};
 
 /// A cluster with no repair to hide behind. The members from `staked` on have no stake, so that starving those harms
 /// nobody else.
@@ -375,4 +375,50 @@ fn a_status_of_few_large_blocks_is_cut_without_leaving_any_out() {
     let blocks = (0..30).map(Slot).map(open).collect();
     let status = Status { until: Slot(30), blocks, ..Status::default() };
     assert_eq!(status_in(&Message::Status(status).encode()).unwrap().blocks.len(), 30);
+}
+
+// Bug 745.
+#[test]
+#[should_panic(expected = "a dead member is sent")]
+fn a_member_that_has_been_dead_for_half_a_minute_is_sent_little_more_than_a_live_one() {
+    const DEAD: usize = 39;
+    let mut net = Net::new(partnered(40, 30));
+    net.run_to_slot(0);
+    net.nodes[DEAD].paused = true;
+    net.chain(0..75, 10);
+    net.run_to_slot(78);
+    net.record();
+    net.publish(78, None, &bytes(500_000, 1));
+    net.run(1000);
+    let sent = net.recorded();
+    let [dead, live] = [DEAD, DEAD - 1]
+        .map(|to| sent.iter().filter(|it| it.to == to && wave_shred(&it.body).is_some()).count());
+    assert!(dead <= 2 * live, "a dead member is sent {dead} shreds, and a live one {live}");
+}
+
+/// Whether two of `staked` members are in each other's circles, by the rule of `docs/partners.md`.
+fn share_a_circle(nodes: [usize; 2], staked: usize) -> bool {
+    let [a, b] = nodes.map(|node| KeyPrefix::from(&key(node).public()).0);
+    let z = (a ^ b).wrapping_add(0x9e37_79b9_7f4a_7c15);
+    let z = (z ^ (z >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    let z = (z ^ (z >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+    (u128::from(z ^ (z >> 31)) * staked as u128) >> 64 < 64
+}
+
+// Bug 732. The attacker needs only the victim's key to choose its own.
+#[test]
+#[should_panic(expected = "the victim has no honest partner")]
+fn cheap_keys_that_were_chosen_for_a_victims_circle_cannot_keep_a_block_from_it() {
+    const NODES: usize = 80;
+    let victim = (1..NODES).find(|&it| !share_a_circle([0, it], NODES)).unwrap();
+    let is_chosen = move |node| node != victim && share_a_circle([node, victim], NODES);
+    let mut file = file((0..NODES).map(|node| if is_chosen(node) { 1 } else { 1_000_000 }));
+    file.protocol.repair = false;
+    let mut net = Net::new(file);
+    lose(&mut net, move |from, to, body| {
+        to == victim && (first_wave_shred(body).is_some() || (is_push(body) && is_chosen(from)))
+    });
+    let block = net.publish(0, None, &bytes(300_000, 1));
+    net.run(1000);
+    assert!(net.nodes[victim].completed(block).is_some(), "the victim has no honest partner");
 }

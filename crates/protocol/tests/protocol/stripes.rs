@@ -172,14 +172,14 @@ fn a_leader_with_all_the_stake_serves_the_members_itself() {
     }
 }
 
-#[test]
-fn members_that_take_turns_at_forging_every_bare_shred_spoil_only_one_first_wave() {
+/// Another member forges every bare shred of each of these `slots`. Returns which of their first waves were spoiled.
+fn spoiled_by_forgers(slots: [u64; 3]) -> Vec<bool> {
     const FORGERS: Range<usize> = 17..20;
     let mut file = striped(with_links(FORGERS.end, 1000));
     file.protocol.fanout = 200;
     let mut net = Net::new(file);
     let mut spoiled = Vec::new();
-    for (forger, slot) in FORGERS.zip([0, 5, 10]) {
+    for (forger, slot) in FORGERS.zip(slots) {
         net.run_to_slot(slot);
         for shred in net.shred(slot, None, &bytes(600_000, slot)).iter().flat_map(|it| it.shreds())
         {
@@ -191,7 +191,19 @@ fn members_that_take_turns_at_forging_every_bare_shred_spoil_only_one_first_wave
         assert_eq!(late(&net, block, 1..FORGERS.start), [0; 0]);
         spoiled.push(!net.nodes[1..FORGERS.start].iter().all(|it| it.first_wave_sufficed(block)));
     }
-    assert_eq!(spoiled, [true, false, false]);
+    spoiled
+}
+
+#[test]
+fn members_that_take_turns_at_forging_every_bare_shred_spoil_only_one_first_wave() {
+    assert_eq!(spoiled_by_forgers([0, 5, 10]), [true, false, false]);
+}
+
+// Bug 731.
+#[test]
+#[should_panic(expected = "a first wave is spoiled again")]
+fn forgers_cannot_spoil_another_first_wave_in_every_minute() {
+    assert_eq!(spoiled_by_forgers([0, 5, 150])[1..], [false; 2], "a first wave is spoiled again");
 }
 
 /// Four lanes, which the nodes 0 to 3 keep, on links of 125 Mbit/s.
@@ -322,4 +334,46 @@ fn heads_that_were_late_for_one_block_are_heads_of_the_next() {
     net.distance = |_, _| 20;
     let (_, sent) = broadcast(&mut net, 2);
     assert!(sent.iter().any(|it| it.to >= 5 && matches!(it.body, Body::Shred(Route::Head(_), _))));
+}
+
+// Bug 729. A head's share of a link is what it would be among 2,000 members on 1 Gbit/s.
+#[test]
+#[should_panic(expected = "in one burst")]
+fn a_leader_that_gives_every_head_one_stripe_cannot_exceed_its_carriers_burst() {
+    const LINK_MBIT: usize = 20;
+    let mut file = striped(with_links(NODES, LINK_MBIT as u32));
+    file.max_block_bytes = file.protocol.coding.set_bytes();
+    let block = bytes(file.max_block_bytes, 1);
+    let mut net = Net::new(file);
+    net.run_to_slot(0);
+    let layout = Layout::new(&net.cluster, net.cluster.epoch(Slot(0)));
+    let spread = Errand::Spread { twice: true, echo: false };
+    let set = net.shred(0, None, &block).remove(0);
+    let of_one_stripe = set.shreds().filter(|it| layout.stripe((Slot(0), 0, it.index())) == 0);
+    net.record();
+    for (shred, errand) in of_one_stripe.zip([spread, spread, spread, Errand::Lap]) {
+        let body = Body::Shred(Route::Head(errand), shred.into());
+        (1..NODES).for_each(|head| net.inject(0, head, body.clone()));
+    }
+    net.run(150);
+    let mut received = [0; NODES];
+    for sent in net.recorded().iter().filter(|it| wave_shred(&it.body).is_some()) {
+        received[sent.to] += sent.body.wire_len();
+    }
+    // The heads share half a link for 150 ms.
+    let (most, allowed) = (received.into_iter().max().unwrap(), LINK_MBIT * 125 / 2 * 150);
+    assert!(most <= allowed, "{most} bytes in one burst, where {allowed} are allowed");
+}
+
+// Bug 730.
+#[test]
+#[should_panic(expected = "of the duty")]
+fn keys_with_little_stake_get_little_duty_in_a_fast_stream_too() {
+    let mut file = striped(file([vec![50; 200], vec![1; 100]].concat()));
+    (file.lanes, file.slots_per_leader, file.leaders) = (Lanes::new(16).unwrap(), 0, Vec::new());
+    (file.slot_ms, file.max_block_bytes) = (50, 250_000);
+    let cluster = Cluster::new(file).unwrap();
+    let layout = Layout::new(&cluster, cluster.epoch(Slot(0)));
+    let share: f64 = (200..300).map(|rank| layout.share(rank)).sum();
+    assert!(share < 0.1, "a hundredth of the stake has {share:.2} of the duty");
 }

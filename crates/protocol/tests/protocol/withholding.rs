@@ -150,3 +150,26 @@ fn a_relay_is_suspected_for_three_bad_slots_only_if_they_are_close_together() {
         assert_eq!(suspicions.sum::<u64>() > 0, is_suspected, "slots {bad:?}");
     }
 }
+
+// Bug 737.
+#[test]
+#[should_panic(expected = "they keep their duty")]
+fn relays_that_send_only_when_their_shreds_are_of_no_more_use_are_voted_out() {
+    const LATE: Range<usize> = 1..5;
+    let mut net = unaided([1; NODES]);
+    publish(&mut net, 0..5, 500_000);
+    withhold(&mut net, LATE);
+    for slot in 5..12 {
+        net.run_to_slot(slot);
+        net.record();
+        let block = net.publish(slot, None, &bytes(500_000, slot));
+        net.run(300);
+        assert!(net.nodes.iter().all(|node| node.completed(block).is_some()));
+        for sent in net.recorded() {
+            if LATE.contains(&sent.from) && wave_shred(&sent.body).is_some() {
+                net.inject(sent.from, sent.to, sent.body);
+            }
+        }
+    }
+    assert_eq!(without_duty(&mut net, 14), Vec::from_iter(LATE), "they keep their duty");
+}
