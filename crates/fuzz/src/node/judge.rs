@@ -97,6 +97,13 @@ impl Judge {
         std::iter::successors(find(id), move |set| find(set.header().previous))
     }
 
+    /// Whether the block that ends in `last` is longer than any epoch allows, so that it must be voided (I8).
+    fn is_too_long(&self, last: &SignedHeader) -> bool {
+        let headers = self.chain(last.id()).map(|set| set.header());
+        let len: u32 = headers.take_while(|it| it.slot == last.slot).map(|it| it.len).sum();
+        len as usize > CLUSTER.largest_block_bytes()
+    }
+
     pub fn named_root(&mut self, root: BlockRef) {
         let headers = Vec::from_iter(self.chain(root.id.into()).map(|set| *set.header()));
         self.covered.extend(headers.into_iter().map(|header| (header.id(), header)));
@@ -263,7 +270,7 @@ impl Judge {
             }
             Event::Voided(block) => {
                 assert!(
-                    !self.genuine.contains_key(&block.id.into()),
+                    self.genuine.get(&block.id.into()).is_none_or(|last| self.is_too_long(last)),
                     "I8: voided a leader's block"
                 );
                 self.process.completed.remove(&block);
