@@ -6,13 +6,31 @@ use kestrel_shred::{BlockId, BlockInfo, BlockRef, Set, SetId, SignedHeader, Slot
 
 use crate::serve::{Asked, BlockSource};
 
-/// What a set takes beside its bytes. Without it, empty blocks would never reach the limit.
-const SET_OVERHEAD_BYTES: usize = 2048;
-
-#[derive(Default)]
+/// One slot's. Most slots have one block, and many one set, so neither list begins with room for more.
 struct Kept {
-    sets: BTreeMap<SetId, Set>,
+    /// In the order of their ids.
+    sets: Vec<Set>,
     blocks: Vec<(BlockInfo, Vec<SetId>)>,
+}
+
+impl Default for Kept {
+    fn default() -> Self {
+        Self { sets: Vec::with_capacity(1), blocks: Vec::with_capacity(1) }
+    }
+}
+
+impl Kept {
+    fn position(&self, id: SetId) -> Result<usize, usize> {
+        self.sets.binary_search_by_key(&id, |set| set.header().id())
+    }
+
+    fn set(&self, id: SetId) -> Option<&Set> {
+        Some(&self.sets[self.position(id).ok()?])
+    }
+
+    fn sets_of<'a>(&'a self, ids: &'a [SetId]) -> impl Iterator<Item = &'a Set> {
+        ids.iter().map(|&id| self.set(id).expect("a block's sets are kept"))
+    }
 }
 
 /// Whole blocks, within a limit, and the sets of the blocks that are still being collected.
@@ -34,25 +52,30 @@ impl Memory {
     }
 
     pub(super) fn add_set(&mut self, set: Set) {
-        self.slots.entry(set.header().slot).or_default().sets.insert(set.header().id(), set);
+        let kept = self.slots.entry(set.header().slot).or_default();
+        match kept.position(set.header().id()) {
+            Ok(at) => kept.sets[at] = set,
+            Err(at) => kept.sets.insert(at, set),
+        }
     }
 
     pub(super) fn set(&self, id: SetId) -> Option<&Set> {
-        self.slots.get(&id.slot())?.sets.get(&id)
+        self.slots.get(&id.slot())?.set(id)
     }
 
     /// Makes a block of sets that are kept.
     pub(super) fn add_block(&mut self, info: BlockInfo, sets: Vec<SetId>) {
-        let bytes = info.len as usize + sets.len() * SET_OVERHEAD_BYTES;
+        let kept = self.slots.entry(info.block.slot).or_default();
+        let bytes = kept.sets_of(&sets).map(Set::memory_bytes).sum();
         self.bytes += bytes;
         self.order.push_back((info.block, bytes));
-        self.slots.entry(info.block.slot).or_default().blocks.push((info, sets));
+        kept.blocks.push((info, sets));
     }
 
     pub(super) fn block(&self, block: BlockRef) -> Option<(BlockInfo, Vec<Set>)> {
         let kept = self.slots.get(&block.slot)?;
         let (info, ids) = kept.blocks.iter().find(|(info, _)| info.block == block)?;
-        Some((*info, ids.iter().map(|id| kept.sets[id].clone()).collect()))
+        Some((*info, kept.sets_of(ids).cloned().collect()))
     }
 
     pub(super) fn highest_block(&self) -> Option<BlockRef> {
@@ -74,7 +97,8 @@ impl Memory {
     /// Drops the sets of `slot` that are `doomed`, unless a whole block has them.
     pub(super) fn discard(&mut self, slot: Slot, doomed: impl Fn(&SetId) -> bool) {
         let Some(Kept { sets, blocks }) = self.slots.get_mut(&slot) else { return };
-        sets.retain(|id, _| !doomed(id) || blocks.iter().any(|(_, ids)| ids.contains(id)));
+        let stays = |id| !doomed(&id) || blocks.iter().any(|(_, ids)| ids.contains(&id));
+        sets.retain(|set| stays(set.header().id()));
         if sets.is_empty() {
             self.slots.remove(&slot);
         }
@@ -84,10 +108,10 @@ impl Memory {
     pub(super) fn excerpt(&self, asked: &Asked) -> Option<Excerpt> {
         let kept = self.slots.get(&asked.slot)?;
         let sets = match (asked.set(), asked.named_set()) {
-            (Some(id), _) => BTreeMap::from([(id, kept.sets.get(&id)?.clone())]),
-            (None, Some(id)) if !kept.sets.contains_key(&id) => return None,
+            (Some(id), _) => BTreeMap::from([(id, kept.set(id)?.clone())]),
+            (None, Some(id)) if kept.set(id).is_none() => return None,
             (None, None) if kept.blocks.is_empty() => return None,
-            (None, _) => kept.sets.clone(),
+            (None, _) => kept.sets.iter().map(|set| (set.header().id(), set.clone())).collect(),
         };
         let blocks = kept.blocks.iter().map(|(info, _)| info.block).collect();
         Some(Excerpt { sets, blocks })
@@ -112,5 +136,29 @@ impl BlockSource for Excerpt {
 
     fn blocks(&mut self, slot: Slot) -> Vec<BlockId> {
         self.blocks.iter().filter(|it| it.slot == slot).map(|it| it.id).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_shred::{ClusterId, CodingRule, PAYLOAD_BYTES, SecretKey, Shredder};
+
+    use super::*;
+
+    // Bug 834.
+    #[test]
+    fn a_small_block_is_charged_for_its_padding() {
+        let charged = |len: usize| {
+            let (key, rule) = (SecretKey::from_seed([1; 32]), CodingRule::default());
+            let shredder = Shredder::new(ClusterId([7; 32]), key, rule, Slot(2), None);
+            let set = shredder.sets(&vec![0; len]).next().unwrap().set();
+            let (header, mut memory) = (*set.header(), Memory::new(usize::MAX));
+            let (block, signer) = (header.block().unwrap(), header.signer);
+            memory.add_set(set);
+            let info = BlockInfo { block, parent: None, len: header.len, signer };
+            memory.add_block(info, vec![header.id()]);
+            memory.bytes()
+        };
+        assert_eq!(charged(1), charged(PAYLOAD_BYTES));
     }
 }

@@ -71,7 +71,7 @@ impl BlockReaders {
     pub(crate) fn deliver(&mut self, lane: Lane, info: BlockInfo, block: Option<Block>) {
         self.queues
             .deliver(Some(lane), &(info, block.as_ref().map(|block| Arc::downgrade(&block.sets))));
-        let weigh = |block: &Block| block.sets.iter().map(weight).sum::<usize>();
+        let weigh = |block: &Block| block.sets.iter().map(Set::memory_bytes).sum::<usize>();
         self.held_bytes += block.as_ref().map_or(0, weigh);
         while self.held_bytes > self.limit_bytes
             && let Some(oldest) = self.latest.pop_front()
@@ -83,11 +83,6 @@ impl BlockReaders {
             (self.latest, self.held_bytes) = Default::default();
         }
     }
-}
-
-/// The memory that a set takes. Its bytes are padded to whole shreds.
-pub(crate) fn weight(set: &Set) -> usize {
-    size_of::<Set>() + set.header().shape.data() * kestrel_shred::PAYLOAD_BYTES
 }
 
 #[cfg(test)]

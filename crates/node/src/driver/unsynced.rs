@@ -3,8 +3,6 @@
 use kestrel_shred::{BlockId, Set, SetId};
 use lru::LruCache;
 
-use crate::client::deliveries::weight;
-
 pub(super) struct UnsyncedSets {
     sets: LruCache<SetId, Set>,
     held_bytes: usize,
@@ -19,12 +17,12 @@ impl Default for UnsyncedSets {
 impl UnsyncedSets {
     pub(super) fn keep(&mut self, set: &Set, limit_bytes: usize) {
         if self.sets.put(set.header().id(), set.clone()).is_none() {
-            self.held_bytes += weight(set);
+            self.held_bytes += set.memory_bytes();
         }
         while self.held_bytes > limit_bytes
             && let Some((_, oldest)) = self.sets.pop_lru()
         {
-            self.held_bytes -= weight(&oldest);
+            self.held_bytes -= oldest.memory_bytes();
         }
     }
 

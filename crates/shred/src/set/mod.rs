@@ -46,6 +46,12 @@ impl Set {
     pub fn data(&self) -> &Bytes {
         &self.data
     }
+
+    /// The most memory that keeping it takes: its bytes, padded to whole shreds, and 2 KiB for its header, its
+    /// allocations and its keeper's tables.
+    pub fn memory_bytes(&self) -> usize {
+        self.header.shape.data() * PAYLOAD_BYTES + 2048
+    }
 }
 
 impl fmt::Debug for Set {
