@@ -182,7 +182,12 @@ fn a_folder_is_refused_under_another_number_of_lanes() {
 #[tokio::test]
 async fn a_node_joins_from_the_cut_in_its_config() {
     let (mut net, _clients, chains) = three_chains().await;
-    net.signal(3, Signal::KILL);
+    // The peers would otherwise push the blocks of live slots, and a held ancestor moves the start back.
+    (0..4).for_each(|node| _ = net.signal(node, Signal::KILL));
+    for node in 0..3 {
+        net.start(node);
+        net.up(node).await;
+    }
     std::fs::remove_dir_all(net.path("node-3/data")).unwrap();
     net.at(3, "format").ok();
     let config = std::fs::read_to_string(net.path("node-3/node.toml")).unwrap();
