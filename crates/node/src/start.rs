@@ -129,7 +129,7 @@ fn launch(
     let (hook, link_watch) = (config.hook.take(), LinkWatch::default());
     let workers = WorkerPool::new(config.max_worker_threads, mailer.clone());
     layers.use_workers(workers.offer(false));
-    let record = format!("{}-{own_key}.moves", config.cluster.id());
+    let record = format!("{}-{}.moves", config.cluster.id(), host.validator.key);
     let moves = MovesRecord::read(config.records_dir().map(|dir| dir.join(record)));
     let names = NameRetries::default();
     let machine = Machine {

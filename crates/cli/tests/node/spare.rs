@@ -279,7 +279,7 @@ async fn a_signer_on_another_copy_of_the_key_does_not_claim_to_fence_the_validat
     hosts.publish(SPARE, 7).await;
 }
 
-// Bug 894.
+// Bugs 894 and 1013.
 #[tokio::test]
 async fn a_copy_of_the_key_that_has_missed_one_of_the_validators_blocks_does_not_claim_to_fence_it()
 {
@@ -292,6 +292,15 @@ async fn a_copy_of_the_key_that_has_missed_one_of_the_validators_blocks_does_not
     }
     patiently(spare.await_block(block.id)).await.unwrap();
     hosts.at(SPARE, "take-over").says(1, "another copy of the key");
+    for is_rooted in [false, true] {
+        if is_rooted {
+            hosts.client(SPARE).await.set_root(block).await.unwrap();
+        }
+        hosts.net.borrow_mut().signal(SPARE, Signal::TERM);
+        hosts.net.borrow_mut().start(SPARE);
+        hosts.start_signer(SPARE).await;
+        hosts.at(SPARE, "take-over").says(1, "another copy of the key");
+    }
 }
 
 // Bugs 815 and 816. A record that has lost the term learns it from the host that holds it.

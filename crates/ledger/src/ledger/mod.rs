@@ -215,6 +215,13 @@ impl Ledger {
         self.forks.latest_tip()
     }
 
+    /// The latest block of `signer` that is above a root or recently rooted.
+    pub fn latest_block_of(&self, signer: PublicKey) -> Option<BlockRef> {
+        let rooted = self.forks.values().flat_map(|lane| lane.rooted_from(Slot(0)));
+        let all = rooted.chain(self.forks().map(|(info, _)| info));
+        all.filter(|it| it.signer == signer).map(|it| it.block).max()
+    }
+
     /// The completed blocks above the root, by lane and then by slot, and whether each is connected.
     pub fn forks(&self) -> impl Iterator<Item = (BlockInfo, bool)> {
         self.forks.iter()

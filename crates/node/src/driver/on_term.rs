@@ -16,12 +16,11 @@ const LONGEST_SILENCE: Duration = Duration::from_secs(60);
 
 impl<H: Host> Core<H> {
     pub(super) fn handle_term_command(&mut self, command: TermCommand) {
-        let (wall_time, tenure) = (self.wall_time(), &mut self.signing.tenure);
         match command {
-            TermCommand::Bid(reply) => answer(reply, tenure.bid(wall_time).map_err(Error::from)),
+            TermCommand::Bid(reply) => answer(reply, self.bid()),
             TermCommand::HandOver(bid, reply) => answer(reply, self.hand_over(bid)),
             TermCommand::Check(term, warrant, reply) => {
-                answer(reply, tenure.check(term, warrant).map_err(Error::from))
+                answer(reply, self.signing.tenure.check(term, warrant).map_err(Error::from))
             }
             TermCommand::Enter { term, warrant, gives_floor, reply } => {
                 match self.enter_term(term, warrant, gives_floor) {
@@ -30,6 +29,16 @@ impl<H: Host> Core<H> {
                 }
             }
         }
+    }
+
+    fn bid(&mut self) -> Result<Claim, Error> {
+        let (wall_time, tenure) = (self.wall_time(), &mut self.signing.tenure);
+        // No event tells of the blocks that an earlier process has stored.
+        let validator = tenure.host.validator.key;
+        if let Some(block) = self.protocol.full().and_then(|it| it.latest_block_of(validator)) {
+            tenure.witness(self.protocol.cluster().lanes().slot_of(block.slot));
+        }
+        Ok(tenure.bid(wall_time)?)
     }
 
     fn enter_term(&mut self, term: Term, warrant: Warrant, gives_floor: bool) -> Result<(), Error> {

@@ -21,8 +21,10 @@ pub(crate) fn resolve_entries(
 ) -> io::Result<(Vec<SocketAddr>, Vec<Unresolved>)> {
     let found = BTreeMap::from_iter(written.iter().filter_map(|&it| Some((it, look_up(it).ok()?))));
     let all = Vec::from_iter(found.values().copied());
+    let settle = |(name, it)| Some((name, as_peers_see(name, it, &all, written.len()).ok()?));
+    let found = BTreeMap::from_iter(found.into_iter().filter_map(settle));
     let mut seen = BTreeSet::new();
-    let shared = BTreeSet::from_iter(all.iter().filter(|&it| !seen.insert(it)));
+    let shared = BTreeSet::from_iter(found.values().filter(|&it| !seen.insert(it)));
     let (mut addresses, mut unresolved) = (Vec::new(), Vec::new());
     for (position, &name) in written.iter().enumerate() {
         if let Ok(address) = name.parse() {
@@ -31,8 +33,7 @@ pub(crate) fn resolve_entries(
         }
         let placeholder = Unresolved::placeholder(position, port_of_name(name)?);
         // A file that lists an address twice is refused, so such a name gets its address once the node runs.
-        let own = found.get(name).filter(|it| !shared.contains(it));
-        let address = own.and_then(|&it| as_peers_see(name, it, &all, written.len()).ok());
+        let address = found.get(name).filter(|it| !shared.contains(it)).copied();
         if address.is_none() {
             unresolved.push(Unresolved { name: name.into(), placeholder });
         }
@@ -52,7 +53,8 @@ fn as_peers_see(
 ) -> io::Result<SocketAddr> {
     let elsewhere = || known.iter().filter(|it| !it.ip().is_loopback());
     let is_all_local = || elsewhere().next().is_none() && known.len() >= entries.min(2);
-    if !found.ip().is_loopback() || name.starts_with("localhost:") || is_all_local() {
+    let is_meant = name.starts_with("localhost:") || name.parse::<SocketAddr>().is_ok();
+    if !found.ip().is_loopback() || is_meant || is_all_local() {
         return Ok(found);
     }
     let any = |to: SocketAddr| match to {
@@ -128,6 +130,7 @@ mod tests {
     fn resolved(written: &[&str]) -> io::Result<Vec<String>> {
         let look_up = |text: &str| {
             let text = text.replace("own", "127.0.1.1").replace("localhost", "127.0.0.1");
+            let text = text.replace("parked", "127.0.0.1");
             text.replace("peer", "192.0.2.1").parse().map_err(io::Error::other)
         };
         let (addresses, unresolved) = resolve_entries(written, look_up)?;
@@ -146,6 +149,12 @@ mod tests {
         assert_eq!(resolved(&["peer:1", "192.0.2.1:1"]).unwrap(), ["?", "192.0.2.1:1"]);
         assert_eq!(resolved(&["peer:1", "peer:1"]).unwrap(), ["192.0.2.1:1"; 2]);
         assert!(resolved(&["peer:1", "gone"]).is_err());
+    }
+
+    // Bug 1011. Every machine has a route to 0.0.0.0.
+    #[test]
+    fn two_names_that_stand_for_this_machine_do_not_share_its_address() {
+        assert_eq!(resolved(&["own:1", "parked:1", "0.0.0.0:2"]).unwrap(), ["?", "?", "0.0.0.0:2"]);
     }
 
     // Bug 818.

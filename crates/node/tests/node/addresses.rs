@@ -4,7 +4,7 @@ use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::{fs, thread};
 
 use kestrel_node::{
-    Cluster, Error, FeedPolicy, Node, address_advice, generate_key, read_validator_file,
+    Cluster, Error, FeedPolicy, Node, Slot, address_advice, generate_key, read_validator_file,
 };
 use kestrel_protocol::Unresolved;
 
@@ -89,11 +89,23 @@ fn a_validator_whose_first_port_another_has_taken_is_found_at_a_free_one() {
 // Bug 727.
 #[test]
 fn movers_find_each_other_after_a_restart_although_no_listed_address_answers() {
+    restart_two_movers(false);
+}
+
+// Bug 1010.
+#[test]
+fn spares_that_have_taken_over_find_each_other_after_a_restart() {
+    restart_two_movers(true);
+}
+
+fn restart_two_movers(are_spares: bool) {
     let rig = Rig::new(3);
+    let spare_keys = [(); 2].map(|()| are_spares.then(generate_key));
     let moved = [(); 2].map(|()| free_address(Ipv4Addr::LOCALHOST.into()));
     let start = |index: usize| {
         let mut config = rig.config(index);
         config.public_address = Some(moved[index]);
+        config.spare_key = spare_keys[index].clone();
         Node::start(config).unwrap()
     };
     let has_recorded = |index: usize| {
@@ -102,6 +114,9 @@ fn movers_find_each_other_after_a_restart_although_no_listed_address_answers() {
     };
     let nodes = [start(0), start(1), rig.start(2)];
     run(async {
+        for spare in nodes[..2].iter().filter(|_| are_spares) {
+            spare.force_take_over(&spare.bid().await?, Slot(0)).await?;
+        }
         while !(has_recorded(0) && has_recorded(1)) {
             pause().await;
         }

@@ -87,6 +87,11 @@ impl Protocol {
         self.ledger.forks()
     }
 
+    /// The latest block of `signer` that is above a root or recently rooted.
+    pub fn latest_block_of(&self, signer: PublicKey) -> Option<BlockRef> {
+        self.ledger.latest_block_of(signer)
+    }
+
     /// The schedule by which slots are reported missing. After a step it differs from the
     /// cluster's for a while, until the node has reason to believe the new wall clock.
     pub fn reporting_schedule(&self) -> Schedule {
