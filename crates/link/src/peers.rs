@@ -281,6 +281,14 @@ impl Peers {
         is_confirmed || used < self.allowance_bytes
     }
 
+    /// Every probe carries a challenge, so an address that has used up its allowance needs no other for a while.
+    pub(crate) fn note_probed(&mut self, now: Time, peer: ValidatorIndex) {
+        let address = &mut self.addresses[peer.get()];
+        if address.used_bytes as usize >= self.allowance_bytes {
+            address.challenge_if_due(now, Duration::ZERO);
+        }
+    }
+
     /// The challenge of the probe to `peer` that has this nonce.
     pub fn challenge(&self, peer: ValidatorIndex, nonce: Nonce) -> u64 {
         self.mac((peer.0, self.addresses[peer.get()].generation, nonce.0))

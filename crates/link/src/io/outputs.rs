@@ -213,6 +213,9 @@ impl Outputs {
     pub fn probe(&mut self, env: &Env, to: ValidatorIndex, report_for: Option<Slot>) -> Nonce {
         let nonce = self.nonce(env);
         let probe = Probe { challenge: self.peers.challenge(to, nonce), report_for };
+        if !to.is_guest() {
+            self.peers.note_probed(env.now, to);
+        }
         self.seal(env, to, Message::Probe(nonce, probe).encode(), false);
         nonce
     }
