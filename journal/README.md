@@ -37,6 +37,8 @@ The [glossary](../docs/glossary.md) explains the terms. Older pages say *view* f
 | [hostile-peers](hostile-peers.md) | Which shared queues and budgets could a well-formed peer use up? |
 | [layout](layout.md) | How is the protocol crate divided, and how was it shown that dividing it changed nothing? |
 | [congestion](congestion.md) | How does a network near its limit keep from collapsing? |
+| [every-want-gets-its-turn](every-want-gets-its-turn.md) | How are blocks that nobody has kept from starving the repair of others? |
+| [evidence-by-signer](evidence-by-signer.md) | How is evidence kept whatever its slot is doing, without letting a key fill the disk? |
 | [recovering-a-folder](recovering-a-folder.md) | How does `kestrel recover` keep all that any source still has? |
 | [the-way-out-of-a-full-disk](the-way-out-of-a-full-disk.md) | What must the reserve hold, so that a full disk always frees itself? |
 | [sets-and-records](sets-and-records.md) | How are a block's bytes told from records, and damage from a torn write? |
@@ -113,6 +115,7 @@ The [glossary](../docs/glossary.md) explains the terms. Older pages say *view* f
 | [fuzzing](fuzzing.md) | How long did the fuzz targets run, and what did they and a hostile reading find? |
 | [attackers](attackers.md) | Which lies and which jams do most harm, and so are the ones that scenarios act out? |
 | [checker](checker.md) | How does the checker read the promises, and why can an empty record not pass? |
+| [changed-tests](changed-tests.md) | Is each test that a fix changed as strict as before? |
 | [checks](checks.md) | Which excuses did the checks have, which bugs did those hide, and which are left? |
 | [built-in-world](built-in-world.md) | How close are the built-in stakes and latencies to measured ones? |
 | [planner](planner.md) | How does `kestrel plan` predict rare failures, and how well? |

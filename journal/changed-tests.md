@@ -8,7 +8,7 @@ The question was whether a test is as strict as before, or now excuses a failure
 | test | by | verdict |
 | --- | --- | --- |
 | `a_node_with_lanes_catches_up_after_its_disk_was_full` | store | Its authors did not list this one. It lost its mark because its two seeds stopped reaching bug 660, before any fix. The store's test covers only the fixed part, so what is still open has just a script marked `sometimes`. |
-| `a_node_joins_from_the_cut_in_its_config` | lead | Its workload was changed after it failed once in 24: the peers now restart first. The assertions are the same, but it no longer joins among peers that push live blocks. There the start moved back from the one that was given, which D7 does not describe. |
+| `a_node_joins_from_the_cut_in_its_config` | lead | Its workload was changed after it failed once in 24: the peers now restart first. The assertions are the same, but it no longer joins among peers that push live blocks. There a held ancestor moves the start back, as the code intends and D7 now says. So the old test was wrong, but this one covers less. |
 | the script of bug 561 | security | It is marked `sometimes`, so neither outcome fails. Its allowance follows the accepted rate, and it passed one run of four with no fix. It cannot prove a later fix. |
 | the script of bug 712 | answers | It is marked `sometimes` too. A deterministic test guards the fixed part, but nothing always shows what is left. |
 
