@@ -92,9 +92,7 @@ impl Archiver {
 
     /// Says how large the disk itself is, and how much space it has left.
     pub fn set_disk_space(&self, total_bytes: u64, space: DiskSpace) {
-        let mut limit = self.limit.lock();
-        (limit.disk_bytes, limit.space) = (Some(total_bytes), space);
-        limit.ran_out_at.take_if(|_| space == DiskSpace::Ample);
+        self.limit.lock().note_disk_space(total_bytes, space);
     }
 
     /// What has been done with the archive.

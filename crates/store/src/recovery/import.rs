@@ -24,6 +24,9 @@ use crate::write::store::Store;
 const BATCH_BYTES: u32 = 512 << 10;
 const LEAST_BYTES: u32 = 1 << 10;
 
+/// Each time that a full disk refuses a block, half of the segments move. After so many, the block will never fit.
+const MOST_REFUSALS: u32 = 8;
+
 /// What other copies have recorded of blocks.
 #[derive(Default)]
 pub struct Offer {
@@ -138,12 +141,33 @@ impl Import<'_> {
     fn commit(&mut self) -> Result<()> {
         self.writes.append(&mut self.roots);
         self.bytes = 0;
-        for result in self.store.apply(&std::mem::take(&mut self.writes)) {
-            // After a gap in the chain the blocks stay forks, until the node has fetched the rest.
-            if !matches!(result, Err(Error::OffChain(_) | Error::NotHeld(_))) {
-                result?;
+        let mut refusals = 0;
+        while let Some((place, error)) = self.first_failure() {
+            let last_saved =
+                self.writes[..place].iter().rposition(|it| matches!(it, Write::Block(..)));
+            refusals = if last_saved.is_some() { 1 } else { refusals + 1 };
+            if !error.is_full_disk() {
+                return Err(error);
             }
+            self.make_room()?;
+            if refusals == MOST_REFUSALS {
+                return Err(error);
+            }
+            self.writes.drain(..last_saved.map_or(0, |it| it + 1));
         }
+        self.writes.clear();
+        self.make_room()
+    }
+
+    /// Applies the batch, and returns the place and the error of the first write that fails.
+    fn first_failure(&mut self) -> Option<(usize, Error)> {
+        let results = self.store.apply(&self.writes).into_iter().enumerate();
+        let mut errors = results.filter_map(|(place, result)| Some((place, result.err()?)));
+        // After a gap in the chain the blocks stay forks, until the node has fetched the rest.
+        errors.find(|(_, error)| !matches!(error, Error::OffChain(_) | Error::NotHeld(_)))
+    }
+
+    fn make_room(&self) -> Result<()> {
         while self.archiver.step()? {}
         Ok(())
     }

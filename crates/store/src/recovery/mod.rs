@@ -105,13 +105,19 @@ impl Recovery {
     }
 
     /// Has the recovery keep the segments within so many bytes while it copies in the blocks that other copies of the
-    /// folder have left in the archive. By default they all stay in the folder.
+    /// folder have left in the archive. By default they stay in the folder until the disk is full.
     pub fn set_local_limit(&mut self, bytes: u64) {
         self.local_limit = bytes;
     }
 
     /// Whether the disk has room to repeat the checkpoint and the index in the log, and to write both anew.
     pub fn has_room(&self) -> Result<bool> {
+        self.try_room()
+            .map(|()| true)
+            .or_else(|it| if it.is_full_disk() { Ok(false) } else { Err(it) })
+    }
+
+    fn try_room(&self) -> Result<()> {
         let folder = &self.stock.folder;
         let names = folder.numbers(INDEX)?.into_iter().map(Name::Run).chain([Name::Checkpoint]);
         let sizes = names.flat_map(|name| folder.with(name, Access::Read, |file| file.size()));
@@ -119,14 +125,22 @@ impl Recovery {
         let trial =
             folder.with(Name::NewCheckpoint, Access::Write, |file| file.allocate(0..needed));
         folder.remove(Name::NewCheckpoint)?;
-        trial.map(|()| true).or_else(|it| if it.is_full_disk() { Ok(false) } else { Err(it) })
+        trial
     }
 
     /// Rebuilds the folder, and drops its digest of the validator file. `progress` is told how many segments have been
     /// read, and how many there are.
     pub fn run(self, progress: impl FnMut(usize, usize)) -> Result<RecoveryReport> {
+        let (plan, folder) = (self.stock.plan()?, self.stock.folder.clone());
+        // A node that starts can empty its disk into the archive, which a recovery that fails halfway would prevent.
+        if self.stock.objects.is_some()
+            && let Err(error) = self.try_room()
+            && error.is_full_disk()
+            && Reader::open_on(folder.disk.clone(), &folder.path).is_ok()
+        {
+            return Err(error);
+        }
         let Self { stock, lock, adopts, local_limit } = self;
-        let (plan, folder) = (stock.plan()?, stock.folder.clone());
         let head = Head { synced: plan.confirmed, checkpointed: 0, is_recovering: true };
         let state = State::at(plan.base.clone(), folder.identity.lanes);
         let shared = Shared::new(folder, state, Head { checkpointed: plan.base.segment, ..head });

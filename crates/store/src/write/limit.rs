@@ -53,8 +53,8 @@ pub struct Limit {
     /// Whether the last attempt to move has failed.
     pub is_archive_failing: bool,
     /// What the sealed segments took when the disk last refused a write for want of space.
-    pub(crate) ran_out_at: Option<u64>,
-    /// Whether it has done so since the last move.
+    ran_out_at: Option<u64>,
+    /// Whether it has done so since the last move, and since it last had ample space.
     is_starved: bool,
     /// Whether it ever has.
     has_been_full: bool,
@@ -126,6 +126,13 @@ impl Limit {
     pub(crate) fn note_count(&mut self, bytes: u64, before: u32) {
         if before >= self.counted_to {
             (self.sealed_bytes, self.counted_to) = (bytes, before);
+        }
+    }
+
+    pub(crate) fn note_disk_space(&mut self, total_bytes: u64, space: DiskSpace) {
+        (self.disk_bytes, self.space) = (Some(total_bytes), space);
+        if space == DiskSpace::Ample {
+            (self.ran_out_at, self.is_starved) = (None, false);
         }
     }
 

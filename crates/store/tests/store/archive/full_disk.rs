@@ -6,7 +6,7 @@ use kestrel_store::DiskSpace;
 use kestrel_testkit::{ArchiveFault, FrailArchive};
 
 use super::Rig;
-use crate::blocks::{Block, SET, SYNC, chain, note, root, witness};
+use crate::blocks::{Block, SET, SYNC, apply, chain, note, root, witness};
 use crate::folders::Frail;
 
 fn start(mut frail: Frail, archive: &FrailArchive, capacity: usize) -> Rig {
@@ -81,4 +81,28 @@ fn witnesses_leave_most_of_a_disk_that_has_been_full_to_the_blocks() {
     }
     let used = rig.frail.image().bytes_under("/".as_ref());
     assert!(used < capacity / 3, "{:?}", rig.frail.image().files());
+}
+
+// Bug 1000.
+#[test]
+fn no_short_segment_is_sealed_once_the_disk_has_ample_space_again() {
+    let capacity = 30_000_000;
+    let mut rig = start(Frail::new(), &FrailArchive::new(1), capacity);
+    assert!(rig.frail.store.apply(&[Write::Trial(capacity)])[0].is_err());
+    rig.archiver.set_disk_space(capacity as u64, DiskSpace::Ample);
+    rig.root(&chain(0..3, None, SET));
+    assert!(!rig.archiver.step().unwrap());
+}
+
+// Bug 1001.
+#[test]
+#[should_panic(expected = "StorageFull")]
+fn a_program_that_takes_all_free_space_gets_no_more_of_the_reserve_than_the_upkeep() {
+    let (blocks, mut rig) =
+        (chain(0..12, None, SET), start(Frail::new(), &FrailArchive::new(1), 30_000_000));
+    blocks[..11].iter().for_each(|it| apply(&mut rig.frail.store, &it.writes()));
+    rig.frail.disk.machine().is_full = true;
+    assert!(rig.frail.store.apply(&blocks[11].writes())[0].is_err());
+    (0..20).for_each(|_| _ = rig.archiver.step());
+    blocks[..11].iter().for_each(|it| apply(&mut rig.frail.store, &[root([it])]));
 }

@@ -231,3 +231,37 @@ fn each_copy_makes_up_for_the_objects_that_the_other_has_lost() {
     let found = original.restart_on(recover(&original, &original.archive, false).unwrap());
     found.assert_reads(&blocks[..50]);
 }
+
+// Bug 1002.
+#[test]
+fn an_import_moves_segments_sooner_if_the_disk_is_smaller_than_the_limit() {
+    let (blocks, mut original) = (history(), Rig::having_moved(&history()[..10]));
+    let mut restored = original.restart();
+    original.root(&blocks[10..]);
+    original.settle();
+    apply(&mut restored.frail.store, &[Write::Lead(Slot(77))]);
+    let moved = original.reader.archived_before().0 as usize;
+    for limit in [4 * LIMIT, u64::MAX] {
+        let disk = FrailDisk::new(restored.frail.image());
+        disk.machine().capacity = Some(2 * LIMIT as usize);
+        let mut recovery = Recovery::open(Arc::new(disk.clone()), DATA.as_ref()).unwrap();
+        recovery.set_archive(Arc::new(original.archive.clone())).unwrap();
+        recovery.set_local_limit(limit);
+        assert!(recovery.run(|_, _| ()).unwrap().root >= Some(blocks[moved - 2].info.block));
+        let image = disk.machine().image.after_power_cut(0);
+        original.restart_on(image).assert_reads(&blocks[..moved]);
+    }
+}
+
+// Bug 1002.
+#[test]
+fn a_recovery_without_room_does_not_shut_out_the_node_that_could_make_some() {
+    let rig = Rig::having_moved(&history());
+    let disk = FrailDisk::new(rig.frail.image());
+    disk.machine().is_full = true;
+    let mut recovery = Recovery::open(Arc::new(disk.clone()), DATA.as_ref()).unwrap();
+    recovery.set_archive(Arc::new(rig.archive.clone())).unwrap();
+    assert!(recovery.run(|_, _| ()).unwrap_err().is_full_disk());
+    let image = disk.machine().image.clone();
+    rig.restart_on(image).assert_reads(&history());
+}
