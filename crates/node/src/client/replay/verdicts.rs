@@ -9,6 +9,8 @@ use kestrel_protocol::{Event, Schedule};
 use kestrel_shred::{Lanes, Slot};
 
 /// The most runs, and the most late verdicts, that are kept. Lanes share them.
+///
+/// Those since a lane's root are kept beyond that, since a subscriber has no later root to resume from.
 const CAPACITY: usize = 1 << 17;
 
 /// The verdicts of one lane.
@@ -61,10 +63,13 @@ impl Verdicts {
         }
         self.late.extend(self.root.filter(|&root| slot < root).map(|root| (root, slot)));
         let capacity = CAPACITY / self.lanes.shares();
-        if self.runs.len() > capacity {
+        let is_passed = |slot: Slot| Some(slot) < self.root;
+        if self.runs.len() > capacity
+            && self.runs.values().next().is_some_and(|&last| is_passed(last))
+        {
             self.forgotten = self.forgotten.max(self.runs.pop_first().map(|(_, last)| last));
         }
-        if self.late.len() > capacity {
+        if self.late.len() > capacity && is_passed(self.late[0].0) {
             self.forgotten = self.forgotten.max(self.late.pop_front().map(|(root, _)| root));
         }
     }
@@ -107,27 +112,62 @@ fn next_in_lane(lanes: Lanes, place: Slot) -> Slot {
 #[cfg(test)]
 mod tests {
     use kestrel_protocol::{Cluster, ScheduleKind, Validator, ValidatorFile};
-    use kestrel_shred::{ClusterId, SecretKey};
+    use kestrel_shred::{BlockRef, ClusterId, SecretKey};
 
     use super::*;
 
-    // Bug 775.
-    #[test]
-    fn a_replay_learns_that_it_needs_a_verdict_which_has_been_dropped() {
+    /// More slots than there is room for, with gaps between them.
+    fn too_many() -> impl Iterator<Item = Slot> {
+        (1..=CAPACITY as u64 + 1).map(|number| Slot(10 * number))
+    }
+
+    fn rooted(slot: u64) -> Event {
+        Event::Rooted(BlockRef::made_up(Slot(slot), 0))
+    }
+
+    fn after(events: impl IntoIterator<Item = Event>) -> Verdicts {
         let key = SecretKey::from_seed([1; 32]).public();
         let validators = vec![Validator::new(key, 1, ([127, 0, 0, 1], 1000).into())];
         let file = ValidatorFile::new(ClusterId([1; 32]), 0, validators);
         let cluster =
             Cluster::new(ValidatorFile { schedule: ScheduleKind::Consensus, ..file }).unwrap();
         let mut verdicts = Verdicts::new(Lanes::ONE, None);
-        for number in 1..=CAPACITY as u64 + 1 {
-            verdicts.note(cluster.schedule(), &Event::Missing(Slot(10 * number)));
+        for event in events {
+            verdicts.note(cluster.schedule(), &event);
         }
+        verdicts
+    }
+
+    // Bug 775.
+    #[test]
+    fn a_replay_learns_that_it_needs_a_verdict_which_has_been_dropped() {
+        let mut events = Vec::from_iter(too_many().map(Event::Missing));
+        events.insert(1, rooted(11));
+        let verdicts = after(events);
         assert_eq!(verdicts.since(Slot(10)).whole_from, Some(Slot(11)));
         let whole = verdicts.since(Slot(11));
         assert_eq!(
             (whole.whole_from, whole.slots_from(Lanes::ONE, Slot(11)).count()),
             (None, CAPACITY)
         );
+    }
+
+    // Bug 1020.
+    #[test]
+    fn a_replay_from_the_present_root_has_every_later_verdict() {
+        let events = [rooted(1)].into_iter().chain(too_many().map(Event::Missing));
+        let recalled = after(events).since(Slot(1));
+        assert_eq!(recalled.whole_from, None);
+        assert!(recalled.slots_from(Lanes::ONE, Slot(1)).eq(too_many()));
+    }
+
+    // Bug 1020.
+    #[test]
+    fn a_replay_from_the_present_root_has_every_late_verdict() {
+        let root = 20 * CAPACITY as u64;
+        let events = [rooted(root)].into_iter().chain(too_many().map(Event::Missing));
+        let recalled = after(events).since(Slot(root));
+        assert_eq!(recalled.whole_from, None);
+        assert!(recalled.late.into_iter().eq(too_many()));
     }
 }
