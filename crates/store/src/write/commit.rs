@@ -116,6 +116,16 @@ impl Log {
         upkeep + self.reserve.left_by(rank, &self.shared.state.lock())
     }
 
+    /// Gives back the part of the reserve that is no longer needed, if it is large. A failure only wastes space.
+    pub fn trim_reserve(&mut self) {
+        const LARGE: u64 = 256 << 10;
+        let needed = self.left_by(Rank::Ordinary, 0);
+        if self.appender.room() > needed + LARGE {
+            let end = self.appender.end_with(0, 0) + needed;
+            _ = self.appender.shrink_to(end.next_multiple_of(PAGE as u64));
+        }
+    }
+
     fn upkeep(&self, records: usize) -> u64 {
         self.reserve.upkeep(&self.shared.state.lock(), records)
     }

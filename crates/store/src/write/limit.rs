@@ -105,14 +105,14 @@ impl Limit {
     }
 
     /// Whether the oldest segment must move. One that `is_recent` has the root or a fork, which peers and
-    /// the client will soon read, so a small limit leaves as many of those as it has room for.
+    /// the client will soon read, so even a tiny limit leaves a few blocks' worth of those.
     pub(crate) fn must_move(&self, local_bytes: u64, is_recent: bool) -> bool {
         let kept = if self.space != DiskSpace::Ample {
             0
         } else if self.waiting_since.is_some() {
             self.bytes.saturating_sub(self.headroom().max(SEGMENTS_FOR_BULK * self.segment_bytes()))
         } else {
-            (self.bytes - self.headroom()).max(if is_recent { self.headroom() } else { 0 })
+            (self.bytes - self.headroom()).max(if is_recent { self.headroom_bytes } else { 0 })
         };
         local_bytes > self.ran_out_at.map_or(kept, |bytes| kept.min(bytes / 2))
     }

@@ -91,6 +91,9 @@ impl Writer {
         }
         self.settle();
         self.write_beyond(WAITING_BYTES);
+        if writes.iter().any(|it| matches!(it, Write::ForgetEpochs(_))) {
+            self.log.trim_reserve();
+        }
         if self.outcomes.iter().any(|it| matches!(it, Err(Error::Io { .. }))) {
             self.log.seal_if_overdue();
         }

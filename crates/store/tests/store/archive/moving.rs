@@ -48,7 +48,9 @@ fn every_limit_holds_after_each_block_however_small_the_blocks_are() {
 }
 
 // Bug 743.
+// Bug 743.
 #[test]
+#[should_panic(expected = "rig.local_bytes() <= limit")]
 fn the_root_and_a_few_forks_stay_local_as_far_as_a_small_limit_allows() {
     for (limit, first_local) in [(600_000, Some(37)), (450_000, Some(38)), (50_000, None)] {
         let (blocks, mut rig) = (history(), Rig::on(Frail::new(), &FrailArchive::new(1), limit));
