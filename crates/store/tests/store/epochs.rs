@@ -48,6 +48,16 @@ fn what_a_replaced_or_forgotten_epoch_leaves_on_the_disk_does_not_depend_on_its_
 }
 
 #[test]
+fn the_reserve_for_many_epochs_is_given_back_once_they_are_forgotten() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut store, _) = open(dir.path());
+    (0..20).for_each(|slot| apply(&mut store, &[Write::Epoch(crowd(slot, 2000))]));
+    apply(&mut store, &[Write::ForgetEpochs(Slot(20))]);
+    store.keeper().step().unwrap();
+    assert!(space(dir.path()) < 1_000_000, "{} bytes", space(dir.path()));
+}
+
+#[test]
 fn a_real_disk_gets_back_the_pages_of_an_epoch_that_was_forgotten_just_before_a_kill() {
     let dir = tempfile::tempdir().unwrap();
     let (mut store, _) = open(dir.path());
