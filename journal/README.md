@@ -72,6 +72,7 @@ The [glossary](../docs/glossary.md) explains the terms. Older pages say *view* f
 | [api-limits](api-limits.md) | What can a stranger take from a node through its API, its metrics port or its log? |
 | [dependencies](dependencies.md) | Why were the fastest coder and hasher optional, and why is no version pinned? |
 | [benchmark](benchmark.md) | How is one node measured, and what is left between it and its floor? |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | What did a second sync and the other fixes since `f09f8360` cost a cluster on a real disk? |
 | [coder](coder.md) | How is the same code computed in GF(2⁸), in place and by default? |
 | [signature-checks](signature-checks.md) | How are a busy leader's signatures checked in half the time? |
 | [io-threads](io-threads.md) | Which threads read and send, when do they wake, and why is there no AF_XDP? |
