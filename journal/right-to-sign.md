@@ -25,15 +25,30 @@ brought back floors that a wipe should remove (890), and needed free space and a
 `crates/node/tests/node/failovers.rs` now searches over late and repeated tickets, wipes, restores and forced takeovers, among hosts that never hear each other.
 Its signer is a model, so the files of `kestrel sign` are tested only by their own tests.
 
+## A right that nobody can vouch for
+
+Four double signatures outlasted that design. In each, the host holds exactly what it holds in a harmless case, and it went ahead for the sake of that case.
+
+| bug | the harmful case | the harmless one that looks the same | the way on |
+| --- | --- | --- | --- |
+| 893 | A handover is repeated after a third host was forced. | Nobody was forced. | A shared signer, or `--force` |
+| 894 | A signer starts on the copy from which the key has moved. | The signers' machine restarts while the validator is dead. | The validator's next connection, `--from` or `--force` |
+| 895 | A backup from before stamps is restored. | The upgrade | `migrate --signer` |
+| 949 | The only validator's clock is slow. | It is right. | Giving the slot |
+
+No rule can allow the second column and refuse the first. So both are refused: **what held before a gap that nobody watched is no evidence, and only the operator's word replaces it.**
+An honest validator then loses slots, which pass, where it would have left a proof, which stays.
+
+Two other ways were reasoned through for 893, and not built. Peers could witness each term, but then a forced host must wait for most of them, and a lone validator has none.
+The repeat could lapse after a time for which every force waits, but that delays each failover from a dead host, and rests on clocks.
+
+The search covers 893, and found it within its first six seeds. The other three lie in `kestrel sign` and `allow-signing`, which it does not run, and have tests on real processes.
+
 ## What is left
 
 | bug | case | why it is open |
 | --- | --- | --- |
-| 893 | A handover is interrupted, a third host is forced without asking the old one, and the first command is then run again. | Both hosts hold exactly what they would hold without the force, and there the repeat must succeed. |
-| 894 | A key has moved, and a spare's signer is started on the copy that was left behind. | A bid names the validator's latest slot that the spare has seen, and a record that lacks it refuses. Until the spare's process has seen such a block, the copy looks like a signer's machine that has restarted while the validator is dead. There the fence must work. |
-| 895 | A signer's backup from `f09f8360` is restored without its files' times. | It has no stamp, and looks like the upgrade itself. Refusing it would stop every signer at the upgrade. |
-| 945 | Signers of two releases share a record. | The older cannot read a stamp. Nothing is signed twice, and the changelog says to upgrade them together. Keeping the stamp in a second file was not tried. |
-| 949 | `--now` under a slow clock, on a wiped validator that has all the stake. | It has no peer to ask. Refusing would end `--now` for every ledger of one validator. Asking followers was not tried. |
 | 735 | A thief of the transport key answers as a twin or a later term. | That key is all that a true twin shows before it signs. Ignoring it would let true twins sign a slot twice. A proof by the signing key would need signers to sign more than headers, and was not tried. |
 
 A snapshot of a whole file system keeps the stamps, and a first host's backup from before any takeover has no trace of one. Neither can be caught while the host is cut off.
+Nor can a signer that is left running while its key moves, until its spare has seen a later block of the validator.

@@ -2,8 +2,10 @@
 
 B dies during `take-over --from A`, so A and B both stand by. The operator forces spare C. When B is back, the interrupted command is
 run again, as the guide says, and succeeds: B and C are both the validator, in term 1. The control leaves out the forced takeover.
+With --without-asking, C is forced before it has asked A (893).
 """
 import signal
+import sys
 import time
 
 import keysrig as rig
@@ -27,10 +29,13 @@ def trial(folder):
     b.start()
     assert all(host.status().stands_by for host in (a, b, c))
     if not rig.CONTROL:
-        print("C:", c.cli("take-over", "--from", a.config, check=False).said)
+        if "--without-asking" not in sys.argv:
+            print("C:", c.cli("take-over", "--from", a.config, check=False).said)
         print("C:", c.cli("take-over", "--force", "--floor", net.slot() + 1).said)
     time.sleep(5)
     print("B:", b.cli("take-over", "--from", a.config, check=False).said)
+    if rig.CONTROL:
+        print("B:", b.cli("take-over", "--from", a.config, "--force", "--floor", net.slot() + 1).said)
     time.sleep(3)
     since = time.time()
     time.sleep(4)

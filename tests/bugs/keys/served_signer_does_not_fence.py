@@ -31,6 +31,8 @@ def trial(folder):
     for host in net.hosts:
         host.stop_signer(), host.stop()
     rig.KESTREL = new
+    for key in 0, 1:
+        rig.run("migrate", "--signer", net.signing_key(key), "--cluster", net.cluster, "--signed-elsewhere", "none")
     net.prepare_failing_back(a, [peer])
     start()
     since = time.time()

@@ -23,7 +23,7 @@ pub struct Args {
     // It spares the operator a look at another node. It is off because it gives a false floor if the node's clock was
     // ahead when it last signed. Use it by hand. See journal/format-and-floor.md.
     /// Take the next slot by the node's clock or its peers', whichever is later. You promise that the node's clock
-    /// was not ahead before.
+    /// was not ahead before. It needs another validator with stake.
     #[arg(long, conflicts_with = "slot")]
     now: bool,
     /// Give the floor although it is over an hour ahead. A floor never falls.
@@ -68,8 +68,16 @@ async fn next_slot(client: &Client, status: &NodeStatus) -> Result<Slot> {
     loop {
         let (waited, peers) = (began.elapsed(), client.compare_clocks().await?);
         let enough = if waited < WAIT_FOR_MOST { 2.0 / 3.0 } else { 1.0 / 3.0 };
-        if peers.heard_share >= enough {
-            return Ok(status.clock.next_after(peers.time));
+        let next = status.clock.next_after(peers.time);
+        let heard_share = peers.heard_share.ok_or_else(|| {
+            Status::failed_precondition(format!(
+                "no other validator can check the node's clock, which shows the Unix time {}: if \
+                 that is right, run `kestrel allow-signing {next}`",
+                Duration::from_nanos(peers.time.0).as_secs()
+            ))
+        })?;
+        if heard_share >= enough {
+            return Ok(next);
         }
         if waited >= WAIT_FOR_SOME {
             Err(Status::failed_precondition(

@@ -15,6 +15,7 @@ use crate::config::{NodeFile, read, read_token};
 ///
 /// If the hosts share a signer, that fences the old host, which may be dead or cut off. Otherwise the old host
 /// must hand over, so name it with --from or --from-api. If the command is interrupted, run it again.
+/// If that cannot rule out a takeover by another host meanwhile, it asks you to add --force.
 /// If no host is left that could hand over, use --force.
 #[derive(clap::Args)]
 pub struct Args {
@@ -30,9 +31,9 @@ pub struct Args {
     /// Use TLS to that node, and trust this PEM certificate.
     #[arg(long, value_name = "FILE", requires = "from_api")]
     from_ca_file: Option<PathBuf>,
-    /// Take over although no host hands over and no signer fences. You promise that every other host stays off or
-    /// goes on standing by. If that or --floor is false, a slot can be signed twice.
-    #[arg(long, requires = "floor", conflicts_with_all = ["from", "from_api"])]
+    /// Take over although no host hands over and no signer fences. You promise that no other takeover is under way,
+    /// and that every other host stays off or goes on standing by. If that or --floor is false, a slot can be signed twice.
+    #[arg(long, requires = "floor")]
     force: bool,
     /// With --force: the slot after the last that any host may have signed.
     #[arg(long, value_name = "SLOT", requires = "force")]

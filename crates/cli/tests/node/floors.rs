@@ -164,14 +164,19 @@ async fn an_operator_is_told_that_a_restarted_node_needs_a_floor_and_can_give_on
     let (mut net, _) = Devnet::init(1, 0).launch().await;
     net.at(0, "status").says(0, "from slot 0 on");
     net.signal(0, Signal::KILL);
-    start(&mut net).await;
+    let client = start(&mut net).await;
     net.at(0, "status").says(0, "kestrel allow-signing");
     let refused = net.at(0, "publish validators.toml");
     assert!(!refused.mentions("s for slot"), "it has waited for a slot that it cannot sign");
     refused.says(1, "kestrel allow-signing");
     net.at(0, "allow-signing").says(2, "<SLOT>");
     net.at(0, "allow-signing 99999999").says(2, "--far-ahead");
-    net.at(0, "allow-signing --now").says(0, "may sign from slot");
+    // Bug 949.
+    net.at(0, "allow-signing --now").says(1, "if that is right, run `kestrel allow-signing ");
+    let status = client.status().await.unwrap();
+    assert_eq!(status.signing_floor, None);
+    let next = status.clock.next_after(status.now);
+    net.at(0, &format!("allow-signing {next}")).says(0, "may sign from slot");
     net.at(0, "publish validators.toml").ok();
     net.at(0, "allow-signing 99999999 --far-ahead").ok();
     net.at(0, "allow-signing 0").says(0, "from slot 99999999 on");

@@ -452,6 +452,37 @@ async fn a_migrated_signer_refuses_what_its_old_record_or_its_operator_calls_sig
     }
 }
 
+// Bugs 895 and 945.
+#[tokio::test]
+async fn records_from_before_stamps_are_refused_and_left_as_they_are_until_they_are_migrated() {
+    let pair = Pair::launch().await;
+    let dir = format!("node-0/signing.key.slots/{}", pair.key(0));
+    std::fs::remove_file(pair.net.path(&format!("{dir}/other-clusters"))).unwrap();
+    let assert_refused = || {
+        let mut command = pair.net.command(&pair.sign_command(0));
+        let mut signer = Signer(command.stderr(Stdio::piped()).spawn().unwrap());
+        let said = BufReader::new(signer.0.stderr.take().unwrap()).lines().next().unwrap().unwrap();
+        assert!(said.contains("kestrel migrate --signer"), "{said}");
+        assert_eq!(signer.0.wait().unwrap().code(), Some(2));
+    };
+    assert_refused();
+    let (shared, line) = (format!("{dir}/{}", pair.file.cluster), format!("{:<20}\n", 5));
+    for record in ["node-0/signing.key.signed", &shared] {
+        pair.net.write(record, &line);
+        assert_refused();
+        assert_eq!(pair.net.text(record), line);
+    }
+    std::fs::remove_file(pair.net.path("node-0/signing.key.signed")).unwrap();
+    let migrate = format!("migrate --signer node-0/signing.key --cluster {}", pair.file.cluster);
+    for (elsewhere, highest) in [("none", 5), ("7", 7), ("none", 7)] {
+        let ran = pair.net.run(&format!("{migrate} --signed-elsewhere {elsewhere}"));
+        ran.says(0, &format!("after {highest}."));
+    }
+    let _signer = pair.start_signer(0).await;
+    pair.publish(7, 0).await.unwrap_err();
+    pair.publish(8, 0).await.unwrap();
+}
+
 // Bug 823.
 #[test]
 fn a_secret_that_is_named_in_place_of_another_file_is_not_quoted() {

@@ -303,6 +303,25 @@ async fn a_copy_of_the_key_that_has_missed_one_of_the_validators_blocks_does_not
     }
 }
 
+// Bug 894. While no signer ran, the key may have moved.
+#[tokio::test]
+async fn a_record_whose_signers_have_all_stopped_fences_only_once_the_validator_is_back_on_it() {
+    let hosts = Hosts::launch(1, true).await;
+    for host in HOSTS {
+        hosts.stop_signer(host).await;
+    }
+    hosts.copy_key("moved", true);
+    hosts.start_signer_in("moved", OLD).await;
+    for spare in [SPARE, OTHER] {
+        hosts.start_signer(spare).await;
+        hosts.at(spare, "take-over").says(1, "--force if that host is off for good");
+    }
+    hosts.start_signer(OLD).await;
+    hosts.kill(OLD);
+    hosts.start_signer(SPARE).await;
+    hosts.at(SPARE, "take-over").says(0, "in term 1");
+}
+
 // Bugs 815 and 816. A record that has lost the term learns it from the host that holds it.
 #[tokio::test]
 async fn the_term_goes_on_after_the_signers_have_moved() {
@@ -324,8 +343,8 @@ async fn the_term_goes_on_after_the_signers_have_moved() {
         hosts.start_signer_in("moved", OLD).await;
         hosts.assert_refuses(OLD, 6, "stands by").await;
         hosts.start_signer_in("moved", OTHER).await;
-        let line = if keeps_term { "take-over --force --floor 6" } else { "take-over" };
-        hosts.at(OTHER, line).says(0, "in term 2");
+        hosts.at(OTHER, "take-over").says(1, "--force");
+        hosts.at(OTHER, "take-over --force --floor 6").says(0, "in term 2");
         hosts.publish(OTHER, 6).await;
     }
 }
@@ -409,7 +428,12 @@ async fn take_over_amid_kills(lanes: u8, has_signers: bool) {
             drop(interrupted);
             hosts.start_signer(victim).await;
             hosts.start_signer(new).await;
-            hosts.net.borrow().run(&line).says(0, &format!("in term {}", round + 1));
+            let mut ran = hosts.net.borrow().run(&line);
+            if !has_signers && ran.mentions("the handover was interrupted") {
+                // The old host's answer raises this floor.
+                ran = hosts.net.borrow().run(&format!("{line} --force --floor 0"));
+            }
+            ran.says(0, &format!("in term {}", round + 1));
             latest_signer.set(None);
             eventually(async || latest_signer.get().filter(|&it| it == new)).await;
             hosts.until(old, |status| status.stands_by).await;

@@ -14,8 +14,8 @@ use crate::time::Time;
 pub struct PeersTime {
     /// The wall time that most of their stake has reached, or this node's own if that is later.
     pub time: Time,
-    /// Their share of the other members' stake. It is 1 if those have none.
-    pub heard_share: f64,
+    /// Their share of the other members' stake. If those have none, nobody can check this node's clock.
+    pub heard_share: Option<f64>,
 }
 
 #[derive(Default)]
@@ -60,7 +60,7 @@ impl Survey {
         let own = env.cluster.clock().wall.to_wall(env.now);
         PeersTime {
             time: median.map_or(own, |it| it.0.max(own)),
-            heard_share: if all == 0 { 1.0 } else { heard as f64 / all as f64 },
+            heard_share: (all > 0).then(|| heard as f64 / all as f64),
         }
     }
 }

@@ -62,6 +62,12 @@ pub enum TakeoverError {
     )]
     Lapsed,
     #[error(
+        "the handover was interrupted, and another host may have been forced to take over since; if one \
+         has, ask that; if every other host stands by or stays off, run `kestrel take-over` again with \
+         --force and --floor added (Node::force_take_over)"
+    )]
+    Interrupted,
+    #[error(
         "the record of terms cannot be written to {0}; make that directory and let the node write there, \
          or name another as `terms_dir` (Config::terms_dir), and try again"
     )]
@@ -168,7 +174,7 @@ impl Node {
     /// after a restart.
     ///
     /// The node must have [its floor](crate::Transport::allow_signing_from), or it could not say what has been
-    /// signed. If the ticket is lost, call again with a bid of the same spare, which will then need a floor too.
+    /// signed. If the ticket is lost, call again with a bid of the same spare, and [force](Self::force_take_over) that.
     /// That is refused if the spare has lost its [record of terms](Config::terms_dir) meanwhile, or another spare has asked.
     pub async fn hand_over(&self, bid: &Ticket) -> Result<Ticket, Error> {
         let is_others = |it: &Claim| Some(it.term.holder) != self.spare_key() && !it.is_handed_over;
@@ -180,20 +186,35 @@ impl Node {
     /// and its clients. Repeating the call is harmless.
     ///
     /// The ticket is the node's own [bid](Self::bid) if its signer can [fence](crate::Signer::begin_term) the old
-    /// host. Otherwise it must be the old host's [answer](Self::hand_over) to that bid. Either gives the node its
-    /// floor, but an answer does so only for the process that has made the bid.
+    /// host. Otherwise it must be the old host's [answer](Self::hand_over) to that bid. Either gives the node its floor.
+    ///
+    /// An answer that is repeated, or was given to an earlier process, counts only as a bid, since another host may have
+    /// been forced to take over meanwhile. Without a fence, the call then fails with [`TakeoverError::Interrupted`].
     pub async fn take_over(&self, ticket: &Ticket) -> Result<Term, Error> {
         let claim = self.own_claim(ticket)?;
-        if claim.is_handed_over {
+        if !claim.is_handed_over {
+            return self.fence(claim.term, Warrant::Bid).await;
+        }
+        if claim.process == self.host.process {
             return self.succeed(claim).await;
         }
-        self.ask(|reply| TermCommand::Check(claim.term, Warrant::Bid, reply)).await?;
-        let fencing = self.signer.as_ref().and_then(|it| it.begin_term(claim.term));
+        match self.fence(claim.term, Warrant::Memory(claim.memory)).await {
+            Err(Error::Takeover(TakeoverError::NoFence | TakeoverError::Signer(_))) => {
+                self.enter_term(claim.term, Warrant::Held, false).await
+            }
+            outcome => outcome,
+        }
+    }
+
+    /// Takes over from a host that may still be signing.
+    async fn fence(&self, claim: Term, warrant: Warrant) -> Result<Term, Error> {
+        self.ask(|reply| TermCommand::Check(claim, warrant, reply)).await?;
+        let fencing = self.signer.as_ref().and_then(|it| it.begin_term(claim));
         let term = fencing.ok_or(TakeoverError::NoFence)?.await.map_err(TakeoverError::Signer)?;
         self.enter_term(term, Warrant::Signer, true).await
     }
 
-    /// Like [`Self::take_over`] with this node's own `bid`, for when no host can hand over and no signer can fence.
+    /// Like [`Self::take_over`] with this node's own `bid`, or any answer to one, for when no host can hand over and no signer can fence.
     ///
     /// You promise that every other host stays off or goes on standing by, and that the key has never signed `floor` or a
     /// later slot. If that is false, a slot can be signed twice.

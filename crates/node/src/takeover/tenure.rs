@@ -23,6 +23,8 @@ pub(crate) enum Warrant {
     Signer,
     /// The old host has handed over to the memory with this id, or the operator says that no other host signs.
     Memory(u64),
+    /// Nobody's, which is enough only for the host that is the validator in that term already.
+    Held,
 }
 
 pub(crate) struct Tenure {
@@ -184,6 +186,9 @@ impl Tenure {
             }
             (_, Warrant::Memory(0)) => Err(TakeoverError::SpareKeepsNoRecord),
             (_, Warrant::Memory(id)) if id != self.memory.id => Err(TakeoverError::Lapsed),
+            (_, Warrant::Held) if !(self.knows(term) && self.is_validator()) => {
+                Err(TakeoverError::Interrupted)
+            }
             _ => Ok(()),
         }
     }

@@ -19,6 +19,7 @@ use crate::rig::*;
 
 const HOSTS: usize = 3;
 const STEPS: usize = 50;
+const INTERRUPTIONS: usize = 8;
 const BACK_UP: [(&str, &str); 2] = [("", ".backup"), (".terms", ".old-terms")];
 
 /// The record of a signer that the hosts share. It only fences, and so would sign a slot again for the term's holder.
@@ -149,12 +150,12 @@ impl Search {
         answer.inspect(|it| self.answers.push((*spare, it.clone())))
     }
 
-    /// Takes over through the signer, or else from whichever host hands over, or else by force.
-    async fn fail_over(&mut self, spare: usize) -> Result<(), Error> {
+    /// Takes over through the signer, or else from whichever of the first `asked` hosts hands over, or else by force.
+    async fn fail_over(&mut self, spare: usize, asked: usize) -> Result<(), Error> {
         let bid = (spare, self.bid(spare).await?);
         let node = self.nodes[&spare].clone();
         _ = node.take_over(&bid.1).await;
-        for old in 0..HOSTS {
+        for old in 0..asked {
             if node.status().await?.stands_by
                 && let Some(answer) = self.hand_over(old, &bid).await
             {
@@ -208,12 +209,31 @@ impl Search {
                 _ = self.nodes[&spare].take_over(&ticket).await;
             }
             _ => {
-                self.fail_over(host).await?;
+                self.fail_over(host, HOSTS).await?;
                 assert_eq!(self.sign().await?, Some(host), "the failover has not worked");
                 // The backups that can do harm are those of the validator.
                 if kind % 2 == 0 {
                     self.restart(host, &BACK_UP).await?;
                 }
+            }
+        }
+        self.sign().await.map(drop)
+    }
+
+    /// Loses the answer to a handover, has a host take over that may ask no other, and runs the first command again.
+    async fn interrupt(&mut self, random: &mut fastrand::Rng) -> Result<(), Error> {
+        let [heir, other, asked] = [(); 3].map(|()| random.usize(..HOSTS));
+        println!("a handover to {heir} is interrupted, and {other} asks {asked} hosts");
+        for is_repeated in [false, true] {
+            let bid = (heir, self.bid(heir).await?);
+            for old in 0..HOSTS {
+                if let Some(answer) = self.hand_over(old, &bid).await.filter(|_| is_repeated) {
+                    _ = self.nodes[&heir].take_over(&answer).await;
+                }
+            }
+            if !is_repeated {
+                self.fail_over(other, asked).await?;
+                assert_eq!(self.sign().await?, Some(other), "the failover has not worked");
             }
         }
         self.sign().await.map(drop)
@@ -245,6 +265,10 @@ fn search(has_signer: bool) {
                 search.start(host).await?;
             }
             for _ in 0..STEPS {
+                search.step(&mut random).await?;
+            }
+            for _ in 0..INTERRUPTIONS {
+                search.interrupt(&mut random).await?;
                 search.step(&mut random).await?;
             }
             Ok(())

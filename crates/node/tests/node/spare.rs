@@ -137,10 +137,14 @@ fn a_handover_is_finished_after_both_hosts_have_restarted_and_the_ticket_is_lost
         hosts.old.hand_over(&hosts.spare.bid().await?).await?;
         let old = hosts.restart(&hosts.old, 0).await?;
         let spare = hosts.restart(&hosts.spare, SPARE).await?;
-        spare.take_over(&old.hand_over(&spare.bid().await?).await?).await?;
+        let answer = old.hand_over(&spare.bid().await?).await?;
+        assert_eq!(spare.take_over(&answer).await, Err(TakeoverError::Interrupted.into()));
+        spare.force_take_over(&answer, Slot(0)).await?;
         let other = start(config(&hosts.rig, SPARE + 1)).await?;
         assert_eq!(old.hand_over(&other.bid().await?).await, Err(TakeoverError::StandsBy.into()));
 
+        let spare = hosts.restart(&spare, SPARE).await?;
+        spare.take_over(&answer).await?;
         assert_eq!(hosts.publish(&spare, 6).await, Err(PublishError::NoSigningFloor.into()));
         spare.allow_signing_from(Slot(0)).await?;
         assert!(is_below_floor(hosts.publish(&spare, 4).await));
@@ -520,7 +524,11 @@ async fn outlives_force(asks_first: bool) -> Result<bool, Error> {
         assert_eq!(old.hand_over(&bid).await, Err(TakeoverError::StandsBy.into()));
     }
     other.force_take_over(&bid, Slot(1)).await?;
-    Ok(hosts.restart(old, 0).await?.hand_over(&spare.bid().await?).await.is_ok())
+    let Ok(answer) = hosts.restart(old, 0).await?.hand_over(&spare.bid().await?).await else {
+        return Ok(false);
+    };
+    assert!(!asks_first, "the old host has repeated its answer");
+    Ok(spare.take_over(&answer).await.is_ok())
 }
 
 // Bug 944.
@@ -531,7 +539,6 @@ fn an_interrupted_handover_lapses_once_another_spare_has_asked() {
 
 // Bug 893.
 #[test]
-#[should_panic(expected = "two hosts")]
 fn an_interrupted_handover_lapses_with_a_forced_takeover_of_which_neither_host_has_heard() {
     run(async { outlives_force(false).await.map(|it| assert!(!it, "two hosts")) });
 }

@@ -1,7 +1,8 @@
 //! What a signer's record says, and the rules by which its term changes.
 //!
 //! The first line has the highest slot signed, or `none`, and then the file's [stamp](kestrel_node::stamp_of). A line
-//! without a stamp is the operator's word. The record that a key's signers share goes on with their term.
+//! without a stamp is the operator's word, unless it is padded as earlier releases did.
+//! The record that a key's signers share goes on with their term.
 //!
 //! ```text
 //! 125 98c14b-18d8e7c4a1f3b202
@@ -31,7 +32,8 @@ pub(super) struct Entry {
     pub(super) highest: Option<Slot>,
     /// The latest term's number and holder. Before the first takeover, any host is signed for.
     pub(super) term: Option<(u64, PublicKey)>,
-    /// Whether the validator of that term has had a signer on this very record. Only then can the record fence it.
+    /// Whether the validator of that term has had a signer on this very record, and some signer has run on it ever since.
+    /// Only then can the record fence it, since a key may move while its signers are stopped.
     pub(super) has_served: bool,
 }
 
@@ -42,6 +44,8 @@ pub(super) enum Author {
     Operator,
     /// A program that copies or restores files.
     Copier,
+    /// A signer of a release that wrote no stamps, or else a program that has copied its file.
+    EarlierRelease,
 }
 
 impl Entry {
@@ -64,6 +68,7 @@ impl Entry {
         let first = lines.next()?;
         let (slot, author) = match first.split_once(' ') {
             None if is_older => (first, Author::Copier),
+            None if text == format!("{first:<20}\n") => (first, Author::EarlierRelease),
             None => (first, Author::Operator),
             Some((slot, named)) if named == stamp => (slot, Author::Signer),
             Some((slot, _)) => (slot, Author::Copier),
@@ -118,8 +123,8 @@ impl Entry {
             );
             ensure!(
                 old_host_has_stopped || (self.has_served && claim.number - 1 == number),
-                "the validator has had no signer on this copy of the key, so that cannot fence it; start one \
-                 there, or run `kestrel take-over` with --from, or with --force if that host is off for good"
+                "the validator may have its signer on another copy of the key; give it one on this copy, \
+                 or run `kestrel take-over` with --from, or with --force if that host is off for good"
             );
             ensure!(
                 old_host_has_stopped || claim.floor <= self.floor(),

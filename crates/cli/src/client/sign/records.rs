@@ -5,7 +5,8 @@
 //! that directory. So a key that lacks it has been parted from it, or is from a release whose nodes left
 //! no note of signing, and is refused. So is a key that lies beside another key's records, and a record
 //! that is not one whole line, and a key that has signed inside a node since. So is a copy of the
-//! records, whether it was moved or restored, since the key may have signed after it was made.
+//! records, whether it was moved or restored, since the key may have signed after it was made, and so are
+//! the records of a release that could not tell them from a copy.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
@@ -51,7 +52,7 @@ pub fn note_use_in_node(key_file: &Path, key: PublicKey, cluster: ClusterId) -> 
     })
 }
 
-/// Gives a key from a release that had only the signer's own record its shared one. Nodes of that release left
+/// Brings over the records of an earlier release. They may be a copy, and its nodes may have left
 /// no note of signing, so the operator must say what the key has signed `elsewhere`. Returns the highest slot.
 pub fn migrate_record(
     key_file: &Path,
@@ -61,13 +62,17 @@ pub fn migrate_record(
     elsewhere: Option<Slot>,
 ) -> Result<Option<Slot>> {
     let own_path = own_path.unwrap_or(default_record(key_file));
-    let own = OwnRecord::open(&own_path)?.with_context(|| {
-        format!("{} is absent: name the signer's record with --record", name(&own_path))
-    })?;
-    // That release left the record empty until it first signed.
-    let is_unused = own.is_empty()? && !slots_dir(key_file).exists();
-    let highest = if is_unused { elsewhere } else { own.read()?.0.highest.max(elsewhere) };
-    let slots = slots_dir(key_file);
+    let (own, slots) = (OwnRecord::open(&own_path)?, slots_dir(key_file));
+    ensure!(
+        own.is_some() || slots.exists(),
+        "{} is absent: name the signer's record with --record",
+        name(&own_path)
+    );
+    let highest = match &own {
+        // A release without shared records left this one empty until it first signed.
+        Some(own) if slots.exists() || !own.is_empty()? => own.read()?.0.highest.max(elsewhere),
+        _ => elsewhere,
+    };
     if !slots.exists() {
         // An empty directory would say that the key has never signed, so it gets its name last.
         let scratch = slots.with_added_extension(format!("new-{}", std::process::id()));
@@ -81,8 +86,18 @@ pub fn migrate_record(
         };
         make().with_context(|| name(&slots))?;
     }
-    own.write(highest)?;
-    drop(own);
+    let shared = SharedRecord(slots.join(key.to_string()).join(cluster.to_string()));
+    // A key on a read-only path has only the signer's own record.
+    if own.is_none() || shared.0.exists() {
+        let _lock = shared.lock()?;
+        let entry = match shared.read()? {
+            Some((entry, Author::EarlierRelease)) => entry,
+            Some(found) => unless_copied(found, &shared.0)?,
+            None => Entry::default(),
+        };
+        shared.write(Entry { highest: entry.highest.max(highest), ..entry })?;
+    }
+    own.map_or(Ok(()), |own| own.write(highest))?;
     Ok(Records::open(key_file, key, &own_path, cluster)?.highest())
 }
 
@@ -98,6 +113,7 @@ pub(super) struct Records {
     own: OwnRecord,
     /// Absent if the key is kept where nothing can be written.
     shared: Option<SharedRecord>,
+    _attendance: Option<File>,
     /// What this signer last read or wrote.
     highest: Option<Slot>,
 }
@@ -138,15 +154,18 @@ impl Records {
             shared.0.display(),
             own_path.display()
         );
-        let (shared, highest) = match (join(&shared, own_entry), own_entry) {
+        let (shared, _attendance, highest) = match (join(&shared, own_entry), own_entry) {
             (Err(error), Some(own)) if is_read_only(&error) && !shared.0.try_exists()? => {
-                (None, unless_copied(own, own_path)?.highest)
+                (None, None, unless_copied(own, own_path)?.highest)
             }
-            (joined, _) => (Some(shared), joined?.highest),
+            (joined, _) => {
+                let (entry, attendance) = joined?;
+                (Some(shared), Some(attendance), entry.highest)
+            }
         };
         let own = own.map_or_else(|| OwnRecord::create(own_path, highest), Ok)?;
         own.write(highest)?;
-        Ok(Self { own, shared, highest })
+        Ok(Self { own, shared, _attendance, highest })
     }
 
     pub(super) fn highest(&self) -> Option<Slot> {
@@ -203,14 +222,18 @@ impl Records {
     }
 }
 
-/// Brings the shared record up to a starting signer's `own`, and stamps it.
-fn join(shared: &SharedRecord, own: Option<(Entry, Author)>) -> Result<Entry> {
+/// Brings the shared record up to a starting signer's `own`, stamps it, and [attends](SharedRecord::attend) it.
+fn join(shared: &SharedRecord, own: Option<(Entry, Author)>) -> Result<(Entry, File)> {
     let _lock = shared.lock()?;
     let found = match shared.read()?.or(own) {
         None => SharedRecord(shared.0.with_file_name(OTHER_CLUSTERS)).read()?,
         found => found,
     };
-    let mut entry = found.map_or(Ok(Entry::default()), |it| unless_copied(it, &shared.0))?;
+    // Earlier releases gave a new key only an empty directory.
+    let found = found.unwrap_or((Entry::default(), Author::EarlierRelease));
+    let mut entry = unless_copied(found, &shared.0)?;
+    let (attendance, was_attended) = shared.attend()?;
+    entry.has_served &= was_attended;
     entry.highest = entry.highest.max(own.and_then(|it| it.0.highest));
     // The last release kept the term in a file of its own.
     let term_file = shared.0.with_added_extension("term");
@@ -229,7 +252,7 @@ fn join(shared: &SharedRecord, own: Option<(Entry, Author)>) -> Result<Entry> {
     shared.write(entry)?;
     sync_name(&shared.0).with_context(|| name(&shared.0))?;
     if_found(fs::remove_file(&term_file)).with_context(|| name(&term_file))?;
-    Ok(entry)
+    Ok((entry, attendance))
 }
 
 fn unless_copied((entry, author): (Entry, Author), path: &Path) -> Result<Entry> {
@@ -238,6 +261,13 @@ fn unless_copied((entry, author): (Entry, Author), path: &Path) -> Result<Entry>
         "the key's records are a copy, and it may have signed since that was made: stop the signers of \
          every other copy for good, and open {}: in place of any first line, {REMEDY}",
         name(path)
+    );
+    ensure!(
+        author != Author::EarlierRelease,
+        "the key's records are lost, or from an earlier release, whose backups look the same: stop all \
+         its signers, and run `kestrel migrate --signer KEY_FILE --cluster ID --signed-elsewhere SLOT`, \
+         with any --record of this signer; SLOT is the present slot, or `none` if no record has been \
+         lost or restored"
     );
     Ok(entry)
 }
