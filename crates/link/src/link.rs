@@ -27,6 +27,7 @@ use crate::rate_limiter::RateLimiter;
 use crate::signature_budget::SignatureBudget;
 use crate::time::{Time, ms};
 use crate::votes::{ReceivedVote, VoteError, Votes};
+use crate::wire::age::Ages;
 use crate::wire::freshness::Freshness;
 use crate::wire::greeting::Greeting;
 use crate::wire::message::Message;
@@ -155,6 +156,17 @@ impl Link {
     /// The keys that this node shares with its peers.
     pub fn authenticator(&self) -> &Authenticator {
         self.out.authenticator()
+    }
+
+    /// Tells recorded datagrams from those that were sent at about `now`.
+    pub fn ages(&self, now: Time) -> Ages {
+        Ages {
+            now,
+            cluster: self.env.cluster.clone(),
+            own_clock: self.freshness.clock,
+            told_clocks: self.out.clocks.clocks.clone(),
+            asked: self.out.asked.clone(),
+        }
     }
 
     /// What all layers have counted.
@@ -357,6 +369,7 @@ impl Link {
         self.env.update_link_rate();
         self.out.gauge.sweep(now, self.env.link_rate);
         self.out.clocks.sweep(now);
+        self.out.asked.sweep(now);
         self.freshness.sweep(now);
         self.moves.sweep(&mut self.env, &mut self.out);
         self.probers.retain(|_, spent| !spent.backlog(now).is_zero());

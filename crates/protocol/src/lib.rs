@@ -63,6 +63,7 @@ pub use kestrel_link::peer_table::{Contact, GuestRow, MemberRow, PeerTable, Rela
 pub use kestrel_link::schedule::{Schedule, ScheduleKind};
 pub use kestrel_link::time::{SlotClock, Time, WallOffset};
 pub use kestrel_link::votes::{ReceivedVote, VoteError};
+pub use kestrel_link::wire::age::{Age, Ages};
 pub use kestrel_link::wire::feedback::{Bitmap, LANDMARKS, Position, RateCode, Report};
 pub use kestrel_link::wire::greeting::{Greeting, GreetingStep};
 pub use kestrel_link::wire::lease::{FeedPlace, Follow, MAX_DEPTH, Offer};

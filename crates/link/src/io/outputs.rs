@@ -21,6 +21,7 @@ use crate::peers::Peers;
 use crate::policy::{STANDING_QUEUE, USABLE_SHARE};
 use crate::rate_limiter::{Rate, RateLimiter};
 use crate::time::Time;
+use crate::wire::age::AskedSlots;
 use crate::wire::feedback::Report;
 use crate::wire::greeting::Greeting;
 use crate::wire::lease::Offer;
@@ -91,6 +92,7 @@ pub struct Outputs {
     pub peers: Peers,
     pub gauge: Gauge,
     pub clocks: PeerClocks,
+    pub(crate) asked: AskedSlots,
     /// While this node is a follower, the peers that it asks in place of the members.
     pub upstreams: Option<Vec<ValidatorIndex>>,
     /// The followers that this node feeds.
@@ -119,6 +121,7 @@ impl Outputs {
         Self {
             peers,
             clocks: PeerClocks::default(),
+            asked: AskedSlots::default(),
             rng: fastrand::Rng::with_seed(seed),
             auth,
             upstreams: None,
@@ -278,6 +281,7 @@ impl Outputs {
     }
 
     fn seal(&mut self, env: &Env, to: ValidatorIndex, body: Body, is_bulk: bool) {
+        self.asked.note(env.now, &body);
         let body = self.clocks.leave(env, to, body);
         self.seal_as_it_is(env, to, body, is_bulk);
     }

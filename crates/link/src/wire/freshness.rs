@@ -23,7 +23,7 @@ use crate::wire::message::Message;
 use crate::wire::nonce::{Nonce, ProcessClock};
 
 /// A nonce is refused if it is further than this from the present.
-const FRESHNESS: Duration = ms(30_000);
+pub(crate) const FRESHNESS: Duration = ms(30_000);
 
 /// A peer whose nonce is further ahead than this is told the time.
 const FURTHEST_AHEAD: Duration = ms(1000);
@@ -61,7 +61,7 @@ impl Used {
 }
 
 pub struct Freshness {
-    clock: ProcessClock,
+    pub(crate) clock: ProcessClock,
     takes_wall_times: bool,
     /// The wall clock's offset when the first wall time was judged.
     first_offset: Option<WallOffset>,

@@ -195,6 +195,22 @@ impl Body {
 }
 
 impl Message {
+    /// The nonce that it repeats, if it is a reply.
+    pub(crate) fn repeated_nonce(&mut self) -> Option<&mut Nonce> {
+        match self {
+            Self::Alive(nonce, ..)
+            | Self::Grant(nonce, _)
+            | Self::Nothing(nonce)
+            | Self::Headers(nonce, ..)
+            | Self::Offer(nonce, _)
+            | Self::PathEcho(nonce, _)
+            | Self::Decided(nonce, _)
+            | Self::EpochPart(nonce, _)
+            | Self::Tip(nonce, ..) => Some(nonce),
+            _ => None,
+        }
+    }
+
     /// The message as the body of a packet.
     pub fn encode(&self) -> Body {
         let bytes = match self {

@@ -1,5 +1,6 @@
 //! The formats of what travels between validators, and nothing about what a node does with it.
 
+pub mod age;
 pub mod feedback;
 mod fields;
 pub mod freshness;

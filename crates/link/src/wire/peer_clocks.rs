@@ -14,6 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
+use crate::cluster::Cluster;
 use crate::cluster::epoch::ValidatorIndex;
 use crate::io::env::Env;
 use crate::time::{Time, WallOffset, ms};
@@ -22,13 +23,31 @@ use crate::wire::nonce::{Nonce, ProcessClock, ProcessId};
 use crate::wire::packet::Body;
 
 /// A `Clock` is taken for this long after the message that drew it, and for so many of the latest messages.
-const LONGEST_ROUND_TRIP: Duration = ms(5000);
+pub(crate) const LONGEST_ROUND_TRIP: Duration = ms(5000);
 const MAX_UNANSWERED: usize = 8192;
+
+/// The clocks that peers have told: at most one for each validator and guest.
+#[derive(Clone, Default)]
+pub(crate) struct ToldClocks(FxHashMap<ValidatorIndex, ProcessClock>);
+
+impl ToldClocks {
+    /// The nonce of this node that went to `peer` as `nonce`.
+    pub(crate) fn own_nonce(
+        &self,
+        cluster: &Cluster,
+        peer: ValidatorIndex,
+        nonce: Nonce,
+    ) -> Option<Nonce> {
+        match nonce.is_wall_time() {
+            true => Some(Nonce::at(dithered(cluster.clock().wall).to_monotonic(nonce.time()))),
+            false => self.0.get(&peer)?.time(nonce).map(Nonce::at),
+        }
+    }
+}
 
 #[derive(Default)]
 pub struct PeerClocks {
-    /// At most one entry for each validator and guest.
-    clocks: FxHashMap<ValidatorIndex, ProcessClock>,
+    pub(crate) clocks: ToldClocks,
     /// The messages that may yet draw a `Clock`, as they were made, by their nonces on the wire.
     unanswered: BTreeMap<(ValidatorIndex, Nonce), Bytes>,
     /// When each of those, and of some that have been answered, was sent; the oldest first. Votes have the
@@ -52,38 +71,20 @@ impl PeerClocks {
     }
 
     fn process(&self, peer: ValidatorIndex) -> ProcessId {
-        self.clocks.get(&peer).map(|clock| clock.process).unwrap_or_default()
+        self.clocks.0.get(&peer).map(|clock| clock.process).unwrap_or_default()
     }
 
     fn convert(&self, env: &Env, to: ValidatorIndex, own: Nonce) -> Nonce {
         let wall_time = || Nonce::at(dithered(env.cluster.clock().wall).to_wall(own.time()));
-        self.clocks.get(&to).map_or_else(wall_time, |clock| clock.nonce(own.time()))
+        self.clocks.0.get(&to).map_or_else(wall_time, |clock| clock.nonce(own.time()))
     }
 
     /// Puts the nonce that a reply repeats back into monotonic time. A reply to a request that was sent
     /// before a step of either clock then matches no request, and counts as lost.
     pub fn come_back(&mut self, env: &Env, from: ValidatorIndex, message: &mut Message) {
-        let (Message::Alive(nonce, ..)
-        | Message::Grant(nonce, _)
-        | Message::Nothing(nonce)
-        | Message::Headers(nonce, ..)
-        | Message::Offer(nonce, _)
-        | Message::PathEcho(nonce, _)
-        | Message::Decided(nonce, _)
-        | Message::EpochPart(nonce, _)
-        | Message::Tip(nonce, ..)) = message
-        else {
-            return;
-        };
+        let Some(nonce) = message.repeated_nonce() else { return };
         self.unanswered.remove(&(from, *nonce));
-        *nonce = self.own_nonce(env, from, *nonce).unwrap_or(*nonce);
-    }
-
-    fn own_nonce(&self, env: &Env, peer: ValidatorIndex, nonce: Nonce) -> Option<Nonce> {
-        match nonce.is_wall_time() {
-            true => Some(Nonce::at(dithered(env.cluster.clock().wall).to_monotonic(nonce.time()))),
-            false => self.clocks.get(&peer)?.time(nonce).map(Nonce::at),
-        }
+        *nonce = self.clocks.own_nonce(&env.cluster, from, *nonce).unwrap_or(*nonce);
     }
 
     /// Takes a `Clock`, and returns the message that it answers, ready for the wire, if that is to be sent again.
@@ -97,7 +98,10 @@ impl PeerClocks {
         let Some(bytes) = self.unanswered.remove(&(from, refused)) else {
             // A vote that was pushed out cannot be sent again, but the next ones must get through.
             let lost = env.now - LONGEST_ROUND_TRIP..=self.votes_lost_until;
-            let own = self.own_nonce(env, from, refused).filter(|it| lost.contains(&it.time()))?;
+            let own = self
+                .clocks
+                .own_nonce(&env.cluster, from, refused)
+                .filter(|it| lost.contains(&it.time()))?;
             self.set_clock(env, from, (own, refused), reading);
             return None;
         };
@@ -118,19 +122,21 @@ impl PeerClocks {
         // those that have been sent again depend on it.
         if self.convert(env, from, own) == refused {
             match reading.is_wall_time() {
-                true => self.clocks.remove(&from),
-                false => self.clocks.insert(from, ProcessClock::showing(env.now, reading, process)),
+                true => self.clocks.0.remove(&from),
+                false => {
+                    self.clocks.0.insert(from, ProcessClock::showing(env.now, reading, process))
+                }
             };
         }
     }
 
     /// Goes back to wall times, after a step of the wall clock. Peers refuse those if it is far out.
     pub fn forget_clocks(&mut self) {
-        self.clocks.clear();
+        self.clocks.0.clear();
     }
 
     pub(crate) fn forget_peer(&mut self, peer: ValidatorIndex) {
-        self.clocks.remove(&peer);
+        self.clocks.0.remove(&peer);
         self.unanswered.extract_if((peer, Nonce(0))..=(peer, Nonce(u64::MAX)), |_, _| true).count();
     }
 

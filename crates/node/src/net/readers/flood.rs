@@ -5,13 +5,17 @@
 //!
 //! Anyone can send a greeting, and perhaps become a guest. So those datagrams are forwarded only while
 //! the packet thread keeps up, and they leave room for the feed and the answers that this node has asked for.
+//! The same goes for what seems to be a recording, since its MACs are true.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use kestrel_protocol::{Authenticator, Cluster, Counter, Greeting, Link, Packet, Precedence, Time};
+use kestrel_protocol::{
+    Age, Ages, Authenticator, Cluster, Counter, Greeting, Link, Packet, Precedence, Time,
+};
 
 use super::QUEUED_DATAGRAMS;
+use super::repeats::Repeats;
 use crate::net::socket::Inbox;
 
 /// This many junk datagrams in one `WINDOW` are a flood. That is 50,000 a second.
@@ -31,14 +35,38 @@ const JUNK: [Counter; 6] = [
     Counter::PacketUnknownVersion,
 ];
 
-/// A datagram is dropped while this many wait. A stranger's limit is about 2 ms of work. A member's waits for room.
-pub(super) fn queue_limit(precedence: Precedence) -> usize {
-    match precedence {
-        Precedence::Stranger => 512,
-        Precedence::Validator => 768,
-        Precedence::Listed => 1024,
-        Precedence::Greeted => QUEUED_DATAGRAMS * 3 / 4,
-        Precedence::Member => usize::MAX,
+/// What becomes of a datagram.
+#[derive(Clone, Copy)]
+pub(super) struct Verdict {
+    /// It is dropped while this many wait.
+    pub(super) queue_limit: usize,
+    pub(super) dropped_as: Counter,
+}
+
+impl Verdict {
+    pub(super) const PASS: Self = Self::of(Precedence::Member);
+    const RECORDED: Self =
+        Self { dropped_as: Counter::PacketReplayed, ..Self::of(Precedence::Stranger) };
+    const UNDATED: Self = Self { queue_limit: QUEUED_DATAGRAMS / 4, ..Self::RECORDED };
+
+    /// A stranger's limit is about 2 ms of work. A member's datagram waits for room.
+    const fn of(precedence: Precedence) -> Self {
+        let queue_limit = match precedence {
+            Precedence::Stranger => 512,
+            Precedence::Validator => 768,
+            Precedence::Listed => 1024,
+            Precedence::Greeted => QUEUED_DATAGRAMS * 3 / 4,
+            Precedence::Member => usize::MAX,
+        };
+        Self { queue_limit, dropped_as: Counter::PacketGuestRefused }
+    }
+
+    fn at_most(self, other: Self) -> Self {
+        std::cmp::min_by_key(self, other, |it| it.queue_limit)
+    }
+
+    const fn junk(dropped_as: Counter) -> Self {
+        Self { queue_limit: 0, dropped_as }
     }
 }
 
@@ -54,9 +82,9 @@ impl FloodWatch {
         now >= self.window.0 + WINDOW
     }
 
-    /// Ends a window, and returns whether there is a flood. The filter has `dropped` so many datagrams in all.
-    pub(super) fn judge(&mut self, now: Time, protocol: &Link, dropped: u64) -> bool {
-        let junk = JUNK.iter().map(|&outcome| protocol.counters()[outcome]).sum::<u64>() + dropped;
+    /// Ends a window, and returns whether there is a flood. The threads have `seen` so much junk in all.
+    pub(super) fn judge(&mut self, now: Time, protocol: &Link, seen: u64) -> bool {
+        let junk = JUNK.iter().map(|&outcome| protocol.counters()[outcome]).sum::<u64>() + seen;
         if junk - std::mem::replace(&mut self.window, (now, junk)).1 >= FLOOD_THRESHOLD {
             self.lasts_until = now + LINGER;
         }
@@ -68,29 +96,41 @@ impl FloodWatch {
 pub(super) struct Filter {
     cluster: Arc<Cluster>,
     authenticator: Authenticator,
+    ages: Ages,
     made_at: Time,
 }
 
 impl Filter {
     pub(super) fn new(made_at: Time, protocol: &Link) -> Self {
         Self {
+            ages: protocol.ages(made_at),
             cluster: protocol.cluster().clone(),
             authenticator: protocol.authenticator().clone(),
             made_at,
         }
     }
 
-    /// Each datagram's precedence, or why it is junk.
-    pub(super) fn judge(&self, inbox: &Inbox) -> Vec<Result<Precedence, Counter>> {
-        let Self { authenticator, cluster, made_at } = self;
+    /// The verdict on each datagram.
+    pub(super) fn judge(&self, inbox: &Inbox, repeats: &Repeats) -> Vec<Verdict> {
+        let Self { authenticator, cluster, ages, made_at } = self;
         let packets = Packet::parse_each(&Vec::from_iter(inbox.datagrams()));
         let judged = inbox.with_sources().zip(packets).map(|((&source, datagram), packet)| {
-            match packet.map(|it| authenticator.open(cluster, *made_at, &it)) {
-                Ok(Some(sender)) => Ok(authenticator.precedence(sender)),
-                Ok(None) => Err(Counter::PacketUnauthenticated),
+            match packet.map(|it| (authenticator.open(cluster, *made_at, &it), it)) {
+                Ok((Some(sender), it)) => {
+                    Verdict::of(authenticator.precedence(sender)).at_most(
+                        match ages.of(sender, &it.body) {
+                            Age::Old => Verdict::RECORDED,
+                            // These are not noted, or a long recording of them would push the recent ones out.
+                            Age::Unknown => Verdict::UNDATED,
+                            Age::Recent if repeats.note(it.tag) => Verdict::RECORDED,
+                            Age::Recent => Verdict::PASS,
+                        },
+                    )
+                }
+                Ok((None, _)) => Verdict::junk(Counter::PacketUnauthenticated),
                 Err(why) => Greeting::parse(datagram)
                     .map(|it| authenticator.precedence_of_greeting(cluster, *made_at, source, &it))
-                    .ok_or(why.into()),
+                    .map_or(Verdict::junk(why.into()), Verdict::of),
             }
         });
         judged.collect()

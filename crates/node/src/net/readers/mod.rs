@@ -6,18 +6,20 @@
 
 mod flood;
 mod queue;
+mod repeats;
 #[cfg(test)]
 mod tests;
 
-use std::sync::{Arc, Condvar, Mutex, MutexGuard};
+use std::sync::{Arc, Condvar, LazyLock, Mutex, MutexGuard};
 use std::thread;
 use std::time::Duration;
 
-use kestrel_protocol::{Counter, Counters, Link, Precedence, Time};
+use kestrel_protocol::{Counters, Link, Time};
 
-use self::flood::{Filter, FloodWatch, queue_limit};
+use self::flood::{Filter, FloodWatch, Verdict};
 pub(crate) use self::queue::DATAGRAMS_PER_BUFFER;
 use self::queue::{Buffer, Queue};
+use self::repeats::Repeats;
 use crate::joiner::Joiner;
 use crate::net::message::BATCH;
 use crate::net::socket::{Inbox, Socket};
@@ -57,12 +59,15 @@ struct State {
     is_closed: bool,
     queue: Queue,
     dropped: Dropped,
+    /// About how many repeats have been queued while there was no filter.
+    unfiltered_repeats: u64,
 }
 
 #[derive(Default)]
 struct Shared {
     state: Mutex<State>,
     is_wanted: Condvar,
+    repeats: LazyLock<Repeats>,
 }
 
 impl Shared {
@@ -135,7 +140,8 @@ impl Readers {
         self.is_heavy = lead >= HEAVY_LEAD || (self.is_heavy && !has_let_up);
         self.spaced_until = now + lead;
         if self.flood_watch.is_due(now) {
-            let is_flood = self.flood_watch.judge(now, protocol, state.dropped.packets);
+            let junk = state.dropped.packets + state.unfiltered_repeats;
+            let is_flood = self.flood_watch.judge(now, protocol, junk);
             state.filter = is_flood.then(|| Filter::new(now, protocol).into());
         }
         let wanted = if state.filter.is_some() { self.max_threads } else { self.is_heavy().into() };
@@ -205,17 +211,23 @@ impl Reader {
     }
 
     fn pass_on(&self, inbox: &Inbox, filter: Option<&Filter>) {
-        let verdicts = filter.map(|it| it.judge(inbox)).into_iter().flatten();
-        let verdicts = verdicts.chain(std::iter::repeat(Ok(Precedence::Member)));
+        let repeats = &*self.shared.repeats;
+        if filter.is_none()
+            && let seen @ 1.. = repeats.estimate(inbox.datagrams())
+        {
+            self.shared.state().unfiltered_repeats += seen;
+        }
+        let verdicts = filter.map(|it| it.judge(inbox, repeats)).into_iter().flatten();
+        let verdicts = verdicts.chain(std::iter::repeat(Verdict::PASS));
         let mut arrived = inbox.with_ends().zip(verdicts).peekable();
         while arrived.peek().is_some() {
             // The lock is given up every few microseconds, so that the packet thread does not wait for long.
             let State { queue, dropped, .. } = &mut *self.shared.state();
             for ((&ends, datagram), verdict) in arrived.by_ref().take(BATCH) {
-                if verdict.is_ok_and(|precedence| queue.len() < queue_limit(precedence)) {
+                if queue.len() < verdict.queue_limit {
                     queue.push(ends, datagram);
                 } else {
-                    dropped.outcomes.add(verdict.err().unwrap_or(Counter::PacketGuestRefused), 1);
+                    dropped.outcomes.add(verdict.dropped_as, 1);
                     dropped.packets += 1;
                     dropped.bytes += datagram.len() as u64;
                 }

@@ -3,8 +3,9 @@
 use std::net::UdpSocket;
 
 use kestrel_protocol::{
-    Body, Cluster, Greeting, GreetingStep, Identity, KeyPrefix, Packet, PathKeys, Protocol,
-    Recovered, Route, Uncached, Validator, ValidatorFile, guest_pair_key,
+    Authenticator, Body, Cluster, Counter, Greeting, GreetingStep, Identity, KeyPrefix, Message,
+    Nonce, Packet, PathKeys, Probe, Protocol, Recovered, Request, Route, Status, Uncached,
+    Validator, ValidatorFile, guest_pair_key,
 };
 use kestrel_shred::{ClusterId, SecretKey, Shredder, Slot};
 
@@ -35,11 +36,15 @@ impl Loaded {
     fn new() -> Self {
         let (key, now) = (SecretKey::from_seed([1; 32]), Time::from_unix_ms(1000));
         let socket = Socket::bind(([127, 0, 0, 1], 0).into(), 4 << 20, true).unwrap();
-        let listed = vec![Validator::new(key.public(), 1, socket.address())];
+        let sender = UdpSocket::bind("127.0.0.1:0").unwrap();
+        let peer = SecretKey::from_seed([2; 32]).public();
+        let listed = vec![
+            Validator::new(key.public(), 1, socket.address()),
+            Validator::new(peer, 1, sender.local_addr().unwrap()),
+        ];
         let cluster = Cluster::new(ValidatorFile::new(ClusterId([7; 32]), 0, listed)).unwrap();
         let link =
             Link::new(cluster.into(), Identity::with_one_key(key, 0), Arc::new(Uncached), now);
-        let sender = UdpSocket::bind("127.0.0.1:0").unwrap();
         sender.connect(socket.address()).unwrap();
         Self { readers: Readers::new(socket.into(), 2), link, now, sender }
     }
@@ -179,4 +184,103 @@ fn a_strangers_greetings_do_not_crowd_out_a_followers_feed() {
     let shreds = passed.iter().filter(|datagram| datagram.len() > Greeting::BYTES).count();
     assert_eq!(shreds, usize::from(FED_SHREDS));
     assert!(wanted.iter().all(|it| passed.contains(it)));
+}
+
+fn first_wave(node: &Loaded, slot: Slot) -> Vec<Vec<u8>> {
+    shreds(node, slot, Route::FIRST_WAVE)
+}
+
+/// The authentic datagrams in which the peer sends a set of `slot` by `route`.
+fn shreds(node: &Loaded, slot: Slot, route: Route) -> Vec<Vec<u8>> {
+    let (cluster, peer) = (node.link.cluster(), SecretKey::from_seed([2; 32]));
+    let rule = cluster.settings().coding;
+    let set =
+        Shredder::new(cluster.id(), peer, rule, slot, None).next_set(&vec![0; rule.set_bytes()]);
+    sealed(node, set.shreds().map(|it| Body::Shred(route, it.into())))
+}
+
+fn sealed(node: &Loaded, bodies: impl Iterator<Item = Body>) -> Vec<Vec<u8>> {
+    let peer = Authenticator::new(node.link.cluster(), SecretKey::from_seed([2; 32]));
+    bodies.map(|body| peer.seal(node.link.me().unwrap(), body).to_bytes()).collect()
+}
+
+/// Sends `datagrams` between two turns of the packet thread, and returns those that it is given.
+fn let_through(node: &Loaded, datagrams: &[Vec<u8>]) -> Vec<Vec<u8>> {
+    let read = || queued(&node.readers) + node.readers.dropped().packets as usize;
+    for some in datagrams.chunks(16) {
+        let before = read();
+        some.iter().for_each(|datagram| _ = node.sender.send(datagram).unwrap());
+        wait_until(|| read() == before + some.len());
+    }
+    take_all(&node.readers)
+}
+
+// Bug 736.
+#[test]
+fn a_flood_of_recorded_datagrams_is_noticed_and_leaves_room_for_new_ones() {
+    let mut node = Loaded::new();
+    let old = Vec::from_iter((2..10).flat_map(|slot| first_wave(&node, Slot(slot))));
+    node.now = node.link.cluster().schedule().start(Slot(100));
+    let [recorded, new] = [99, 100].map(|slot| first_wave(&node, Slot(slot)));
+    node.run(300);
+    let_through(&node, &vec![recorded[0].clone(); 6000]);
+    node.run(300);
+    assert!(node.readers.is_filtering(), "the flood is not noticed");
+    // The thread may have begun its next read without the filter.
+    wait_until(|| let_through(&node, &[b"junk".to_vec()]).is_empty());
+
+    let new = [new.clone(), new].concat();
+    let passed = let_through(&node, &[vec![recorded; 10].concat(), old, new.clone()].concat());
+    assert_eq!(passed.iter().filter(|it| new.contains(it)).count(), new.len());
+    // A few may share a place in the table, and so push each other out of it.
+    assert!(passed.len() - new.len() < 1024, "{} passed", passed.len());
+}
+
+/// A node in slot 200 that filters a flood.
+fn flooded() -> Loaded {
+    let mut node = Loaded::new();
+    node.now = node.link.cluster().schedule().start(Slot(200));
+    node.link.env.now = node.now;
+    node.link.out.count_many(Counter::PacketMalformed, 1_000_000);
+    node.run(0);
+    node
+}
+
+// Bug 980.
+#[test]
+fn recorded_answers_that_all_differ_leave_room_for_those_that_were_asked_for() {
+    let mut node = flooded();
+    let recorded =
+        Vec::from_iter((2..22).flat_map(|slot| shreds(&node, Slot(slot), Route::Repair)));
+    let wanted = shreds(&node, Slot(1), Route::Repair);
+    let peer = node.link.cluster().index_of(&SecretKey::from_seed([2; 32]).public()).unwrap();
+    let request = Message::Request(Nonce::at(node.now), Request::Tail(Slot(1)));
+    node.link.out.send_message(&node.link.env, peer, &request);
+
+    let passed = let_through(&node, &[recorded, wanted.clone()].concat());
+    assert!(wanted.iter().all(|it| passed.contains(it)));
+    assert_eq!(passed.len() - wanted.len(), QUEUED_DATAGRAMS / 4);
+}
+
+// Bug 980.
+#[test]
+fn recorded_messages_that_all_differ_leave_room_for_new_ones() {
+    let node = flooded();
+    let messages = |slot| {
+        let cluster = node.link.cluster();
+        let time = cluster.clock().wall.to_wall(cluster.schedule().start(slot));
+        let all = (time.0..time.0 + 600).flat_map(|it| {
+            let status = Status { until: slot, stamp: Some(it), ..Status::default() };
+            [
+                Message::Probe(Nonce(it), Probe::default()),
+                Message::Nothing(Nonce(it)),
+                Message::Status(status),
+            ]
+        });
+        sealed(&node, all.map(|it| it.encode()))
+    };
+    let (recorded, new) = (messages(Slot(2)), messages(Slot(200)));
+    let passed = let_through(&node, &[recorded, new.clone()].concat());
+    assert!(new.iter().all(|it| passed.contains(it)));
+    assert_eq!(passed.len() - new.len(), 512);
 }
