@@ -22,7 +22,7 @@ use super::forward::for_a_leaf;
 use crate::tree::Child;
 
 /// How long a shred may wait. An older one would come too late to be of use.
-const LONGEST_WAIT: Duration = ms(300);
+pub(crate) const LONGEST_WAIT: Duration = ms(300);
 
 /// The most shreds that wait in all queues together, which is about 28 MB. There is room for all that
 /// were parked, since those come at once when their relay map does.

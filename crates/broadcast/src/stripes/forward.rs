@@ -21,6 +21,7 @@ use kestrel_shred::{Slot, VerifiedShred};
 use rustc_hash::FxHashSet;
 
 use super::budget::{Claim, FairBudget};
+use super::gate::{Gate, Passage};
 use super::layout::{Layout, Recipients};
 use crate::relay::forward::for_a_leaf;
 use crate::relay::run::{Group, MAX_WAITING, Pause, Sending, Waiting, longest_run};
@@ -116,6 +117,7 @@ pub(super) struct Forwarder {
     as_carrier: BTreeMap<usize, FairBudget>,
     /// By stripe, or just one where all stripes go to the same members.
     as_head: Vec<FairBudget>,
+    gate: Gate<(Key, VerifiedShred)>,
     /// The urgent ones first.
     turns: [Turns; 2],
     pause: Pause,
@@ -126,7 +128,7 @@ pub(super) struct Forwarder {
 
 impl Forwarder {
     pub(super) fn wake_at(&self) -> Time {
-        self.go_on.unwrap_or(Time::NEVER)
+        self.go_on.into_iter().chain(self.gate.wake_at()).fold(Time::NEVER, Time::min)
     }
 
     pub(super) fn send_only_whole(&mut self, to: ValidatorIndex, only_whole: bool) {
@@ -202,7 +204,31 @@ impl Forwarder {
             return out.count(Counter::ErrandsRefused);
         }
         charged.iter_mut().for_each(|it| it.charge(env.now, claim, cost));
-        self.queue(env, out, claim, Key(hop, to.clone()), shred);
+        let key = Key(hop, to.clone());
+        if layout.is_direct() {
+            return self.queue(env, out, claim, key, shred);
+        }
+        let passage = Passage {
+            claim,
+            stripe: (errand != Errand::Lap).then_some(stripe),
+            bytes: hop.bytes(env, shred) / hop.copies(),
+            copies: hop.copies(),
+            seats: layout.most_seats().ceil() as usize,
+            share: layout.head_burst_bytes(share),
+        };
+        self.gate.hold(env.now, passage, (key, shred.clone()));
+        self.release(env, out);
+    }
+
+    /// Queues what the gate has room for.
+    fn release(&mut self, env: &Env, out: &mut Outputs) {
+        out.count_many(Counter::ErrandsRefused, self.gate.drop_stale(env.now));
+        while let Some((passage, (mut key, shred))) = self.gate.release(env.now) {
+            if let Hop::ToCarriers { copies } = &mut key.0 {
+                *copies = passage.copies;
+            }
+            self.queue(env, out, passage.claim, key, &shred);
+        }
     }
 
     fn queue(
@@ -231,6 +257,7 @@ impl Forwarder {
 
     /// Sends as much as the link allows.
     pub(super) fn tick(&mut self, env: &Env, out: &mut Outputs) {
+        self.release(env, out);
         self.go_on = self.send(env, out, true).or_else(|| self.send(env, out, false));
     }
 

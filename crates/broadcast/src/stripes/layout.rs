@@ -153,6 +153,11 @@ impl Layout {
         1 << ((HEAD_BURST / 4).div_duration_f64(cost) as u16).clamp(1, self.sets_per_tree).ilog2()
     }
 
+    /// What a head with this `share` of all duty may send one carrier within [`HEAD_BURST`].
+    pub(super) fn head_burst_bytes(&self, share: f64) -> usize {
+        self.seat_rate().times(self.most_seats * share * HEAD_BURST.as_secs_f64()).0 as usize / 8
+    }
+
     /// The rate at which all heads together may send one carrier one stripe. That leaves the busiest carrier room
     /// for the stripes that it gets as a leaf.
     pub(super) fn seat_rate(&self) -> Rate {

@@ -15,11 +15,12 @@
 //! | `leaves` | a carrier's list of those who chose it |
 //! | `wishes` | the messages by which a choice is told, which are also the probes |
 //! | `watch` | whom to probe next |
-//! | `forward` | sending shreds on, within a `budget` |
+//! | `forward` | sending shreds on, within a `budget` for the rate and a `gate` for a head's bursts |
 
 mod budget;
 mod feeders;
 pub(crate) mod forward;
+mod gate;
 pub mod heads;
 pub mod layout;
 mod leaves;

@@ -338,7 +338,6 @@ fn heads_that_were_late_for_one_block_are_heads_of_the_next() {
 
 // Bug 729. A head's share of a link is what it would be among 2,000 members on 1 Gbit/s.
 #[test]
-#[should_panic(expected = "in one burst")]
 fn a_leader_that_gives_every_head_one_stripe_cannot_exceed_its_carriers_burst() {
     const LINK_MBIT: usize = 20;
     let mut file = striped(with_links(NODES, LINK_MBIT as u32));

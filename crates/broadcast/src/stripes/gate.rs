@@ -1,0 +1,169 @@
+//! Keeping what a head sends one carrier within the head's share of any [`HEAD_BURST`].
+//!
+//! In a large cluster that share is a few packets. A [budget](super::budget) rounds it up for each stripe and each
+//! leader, so it bounds the rate, but its bursts add up to many links' worth. The gate holds back what is beyond the share.
+//!
+//! A carrier's seats are of neighbouring stripes. So the gate counts the bytes in each run of so many stripes.
+
+use std::collections::VecDeque;
+
+use kestrel_link::time::Time;
+use kestrel_link::wire::stripes::STRIPES;
+
+use super::budget::Claim;
+use super::forward::HEAD_BURST;
+use crate::relay::run::LONGEST_WAIT;
+
+/// A leader's first packet passes up to this many shares, so that one leader cannot hold up the others. The heads'
+/// shares add up to half a link.
+const SHARES_FOR_FIRST_PACKETS: usize = 2;
+
+/// What one shred asks of the gate.
+#[derive(Clone, Copy)]
+pub(super) struct Passage {
+    pub claim: Claim,
+    /// `None` stands for all of them, as in a lap.
+    pub stripe: Option<usize>,
+    /// Those of one copy. Further copies go only if there is room.
+    pub bytes: usize,
+    pub copies: usize,
+    /// How many stripes the busiest carrier has, and how many bytes the head's share of its link is.
+    pub seats: usize,
+    pub share: usize,
+}
+
+impl Passage {
+    fn counted_at(&self) -> usize {
+        self.stripe.unwrap_or(STRIPES)
+    }
+
+    fn may_share_a_carrier_with(&self, other: &Self) -> bool {
+        let apart = self.stripe.zip(other.stripe).map_or(0, |(a, b)| a.abs_diff(b));
+        apart.min(STRIPES - apart) < self.seats
+    }
+}
+
+type Held<T> = VecDeque<(Time, Passage, T)>;
+
+pub(super) struct Gate<T> {
+    /// What has passed within [`HEAD_BURST`], and its bytes by stripe. The laps' come last.
+    passed: VecDeque<(Time, Passage)>,
+    bytes: [usize; STRIPES + 1],
+    /// For each claim, the next in turn first. The budgets bound it.
+    held: Vec<(Claim, Held<T>)>,
+}
+
+impl<T> Default for Gate<T> {
+    fn default() -> Self {
+        Self { passed: VecDeque::new(), bytes: [0; _], held: Vec::new() }
+    }
+}
+
+impl<T> Gate<T> {
+    /// When [`release`](Self::release) may next have something.
+    pub(super) fn wake_at(&self) -> Option<Time> {
+        self.passed.front().filter(|_| !self.held.is_empty()).map(|&(at, _)| at + HEAD_BURST)
+    }
+
+    pub(super) fn hold(&mut self, now: Time, passage: Passage, item: T) {
+        match self.held.iter_mut().find(|it| it.0 == passage.claim) {
+            Some((_, held)) => held.push_back((now, passage, item)),
+            None => self.held.push((passage.claim, [(now, passage, item)].into())),
+        }
+    }
+
+    /// Drops what has been held for too long to be of use, and returns how many those are.
+    pub(super) fn drop_stale(&mut self, now: Time) -> usize {
+        let mut dropped = 0;
+        self.held.retain_mut(|(_, held)| {
+            dropped +=
+                std::iter::from_fn(|| held.pop_front_if(|it| now > it.0 + LONGEST_WAIT)).count();
+            !held.is_empty()
+        });
+        dropped
+    }
+
+    /// The next item for which there is room, with as many copies as pass. Urgent claims go first.
+    pub(super) fn release(&mut self, now: Time) -> Option<(Passage, T)> {
+        while let Some((_, old)) = self.passed.pop_front_if(|it| now >= it.0 + HEAD_BURST) {
+            self.bytes[old.counted_at()] -= old.copies * old.bytes;
+        }
+        self.held.sort_by_key(|it| !it.0.is_urgent);
+        let (turn, nth) = self.held.iter().enumerate().find_map(|(turn, (_, held))| {
+            Some((turn, held.iter().position(|it| self.copies_that_fit(&it.1) > 0)?))
+        })?;
+        let (claim, mut held) = self.held.remove(turn);
+        let (_, mut passage, item) = held.remove(nth)?;
+        self.held.extend((!held.is_empty()).then_some((claim, held)));
+        passage.copies = self.copies_that_fit(&passage);
+        self.bytes[passage.counted_at()] += passage.copies * passage.bytes;
+        self.passed.push_back((now, passage));
+        Some((passage, item))
+    }
+
+    fn copies_that_fit(&self, passage: &Passage) -> usize {
+        let used = self.most_sent_to_a_carrier(passage);
+        let is_own = |it: &Passage| {
+            it.claim.leader == passage.claim.leader && passage.may_share_a_carrier_with(it)
+        };
+        let share = passage.share.max(passage.bytes);
+        match share.saturating_sub(used) / passage.bytes {
+            0 if used + passage.bytes > SHARES_FOR_FIRST_PACKETS * share => 0,
+            0 => usize::from(!self.passed.iter().rev().any(|it| is_own(&it.1))),
+            fitting => fitting.min(passage.copies),
+        }
+    }
+
+    /// The most bytes that any recipient of `passage` can have been sent.
+    fn most_sent_to_a_carrier(&self, passage: &Passage) -> usize {
+        let run =
+            |first: usize| (first..first + passage.seats).map(|it| self.bytes[it % STRIPES]).sum();
+        let firsts = passage
+            .stripe
+            .map_or(0..STRIPES, |it| it + STRIPES + 1 - passage.seats..it + STRIPES + 1);
+        self.bytes[STRIPES] + firsts.map(run).fold(0, usize::max)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_link::cluster::epoch::ValidatorIndex;
+
+    use super::*;
+
+    /// Offers a shred for each leader and stripe, and returns the leader of each packet that passes.
+    fn offer(gate: &mut Gate<u32>, now: Time, shreds: &[(u32, Option<usize>)]) -> Vec<u32> {
+        let mut passed = Vec::new();
+        for &(leader, stripe) in shreds {
+            let claim = Claim { leader: ValidatorIndex(leader), is_urgent: stripe.is_some() };
+            gate.hold(
+                now,
+                Passage { claim, stripe, bytes: 10, copies: 2, seats: 2, share: 30 },
+                leader,
+            );
+            while let Some((passage, leader)) = gate.release(now) {
+                passed.extend(vec![leader; passage.copies]);
+            }
+        }
+        passed
+    }
+
+    #[test]
+    fn stripes_that_one_member_may_carry_have_one_share_between_them() {
+        let passed = |stripes: [Option<usize>; 3]| {
+            offer(&mut Gate::default(), Time(0), &stripes.map(|it| (0, it))).len()
+        };
+        assert_eq!(passed([Some(0), Some(63), Some(0)]), 3);
+        assert_eq!(passed([Some(0), Some(2), Some(62)]), 6);
+        assert_eq!(passed([None, Some(5), Some(5)]), 3);
+    }
+
+    #[test]
+    fn one_leader_holds_up_no_other_and_many_get_two_shares_in_all() {
+        let mut gate = Gate::default();
+        let shreds = [0, 0, 0, 1, 1, 2, 3, 4].map(|it| (it, Some(7)));
+        assert_eq!(offer(&mut gate, Time(0), &shreds), [0, 0, 0, 1, 2, 3]);
+        assert_eq!(gate.wake_at(), Some(Time(0) + HEAD_BURST));
+        assert!(offer(&mut gate, Time(0) + HEAD_BURST, &shreds[..1]).contains(&4));
+    }
+}
