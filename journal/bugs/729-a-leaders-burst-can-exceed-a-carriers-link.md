@@ -25,3 +25,4 @@ The gate's own tests cover neighbouring stripes, laps and several leaders.
 ## Cost
 
 Leaders that act together can now hold up another's shred at a head, where they could fill the carriers' links before.
+In one simulated run of `sixteen-lanes` (2,000 members, 12 slots, a twentieth dead), the waits at p50, p99 and p99.9 went from 61, 184 and 241 ms to 61, 184 and 246.
