@@ -1,9 +1,8 @@
-# 1012. A transport writes a file (open)
+# Bug 1012: a transport wrote a file
 
-**Seen** on real processes, by an independent test of the fixes of moves. A transport writes a small file of its peers' moves, although it should need no disk.
-
-**Cause.** The fix of bug 727 keeps that file. Without it, transports would have that bug again.
-
-**Fix.** None has been tried.
-
-**Test.** `just bugs -k 1012` is expected to fail.
+- **Found by** an independent test of the fixes of moves.
+- **Seen:** A transport made `KEY_FILE.terms`, and wrote its peers' moves there.
+- **Cause:** The command named that directory for every kind of node.
+- **Fix:** A transport uses it only if the operator has made it or named it, as in the library.
+- **Test:** `just bugs -k 1012`, seen to fail without the fix.
+- **Cost:** A transport without it forgets moves at a restart, as any process without a disk must. It then needs one peer at a listed address.

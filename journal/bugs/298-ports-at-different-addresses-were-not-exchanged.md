@@ -2,8 +2,6 @@
 
 ## How it showed
 
-Fixed in part. What is left is in the README's known issues.
-
 An independent tester of the fix of [bug 286](286-two-nodes-never-exchanged-their-ports.md) found it on real processes. Nodes of one machine that were listed at different IP addresses still never exchanged their ports. And after any exchange, a node with an empty disk exited with "Address already in use". Each was seen 2 times of 2 (P50).
 
 ## Cause
@@ -16,13 +14,11 @@ A node that cannot open its new port always gives up the old one. That removes t
 
 A node that lacks the running epoch starts on any port if its listed one is taken, and moves when it has that epoch. Its listed port is then known to be out of date.
 
-## What is left
-
-If slots follow consensus, a node cannot tell at its start whether it lacks an epoch. So its start still fails if the port that it believes to be its own is taken. Listening elsewhere instead would turn every mistaken port from a clear refusal into a node that runs and is never heard, and `calls.rs` demands that refusal. So it was not done.
+If slots follow consensus, a node cannot tell whether it lacks an epoch, so it does the same unless the validator set is fixed. A mistaken port is then no refusal to start. But the node logs it, shows it in its status, and [signs nothing](1101-a-second-copy-signed-from-another-port.md).
 
 ## Tests
 
-`a_validator_that_waits_for_its_new_port_lets_go_of_its_old_one` fails without the fix. `a_validator_starts_on_an_empty_disk_although_another_now_has_its_first_port` fails without it too. `under_consensus_a_validator_starts_although_another_may_have_its_first_port` is expected to fail, and shows what is left.
+`a_validator_that_waits_for_its_new_port_lets_go_of_its_old_one` fails without the fix. `a_validator_starts_on_an_empty_disk_although_another_now_has_its_first_port` fails without it too. `under_consensus_a_validator_starts_although_another_may_have_its_first_port` was seen to fail without the last part.
 
 ## Cost
 

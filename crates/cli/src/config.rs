@@ -236,8 +236,10 @@ impl NodeFile {
         let spare_key = self.spare_key_file.as_deref().map(read_key_file);
         config.spare_key = spare_key.transpose().context("spare_key_file")?;
         let own_key_file = self.spare_key_file.as_ref().unwrap_or(&self.key_file);
-        config.terms_dir =
-            self.terms_dir.clone().or(Some(own_key_file.with_added_extension("terms")));
+        // A transport makes no directory unasked.
+        let is_wanted = |dir: &PathBuf| self.data_dir.is_some() || dir.try_exists().unwrap_or(true);
+        let beside_key = Some(own_key_file.with_added_extension("terms")).filter(is_wanted);
+        config.terms_dir = self.terms_dir.clone().or(beside_key);
         (config.bind, config.public_ip) = (self.bind, self.public_ip);
         config.public_address = self.public_address;
         (config.upstreams, config.feed) = (self.upstreams.clone(), self.feed.clone());

@@ -22,6 +22,9 @@ use crate::wire::nonce::Nonce;
 /// How long an answer counts. That is 30 polls, so a minority hardly ever has all the answers.
 const ANSWER_LIFETIME: Duration = ms(15_000);
 
+/// How long a survey's answers are waited for, while they could still outweigh the odd ones.
+const SURVEY_TIME: Duration = ms(2000);
+
 /// A survey asks this many more members for each answer that differs.
 const ASKED_PER_ANSWER: usize = 8;
 
@@ -58,6 +61,8 @@ pub struct Agreement {
     surveyed: usize,
     /// The next survey begins before the answers to this one expire.
     next_survey_at: Time,
+    /// Since when most answers have been odd.
+    in_doubt_since: Option<Time>,
 }
 
 impl Agreement {
@@ -86,11 +91,13 @@ impl Agreement {
         let early = tip.filter(|it| link.env.schedule().is_premature(it.slot, at));
         let early_tip =
             early.map(|it| (it.slot, at)).or_else(|| self.answers.get(&from)?.early_tip);
-        self.answers.insert(from, Answer { at, difference, early_tip });
         self.sweep(at);
-        if difference.is_some() || early.is_some() {
+        self.answers.insert(from, Answer { at, difference, early_tip });
+        let is_odd = difference.is_some() || early.is_some();
+        if is_odd || self.in_doubt_since.is_some() {
             let [usual, odd] = self.weigh(link, |it| it.difference.is_some() || it.is_ahead(link));
-            if odd > usual && !link.out.is_following() {
+            self.in_doubt_since = (odd > usual).then(|| self.in_doubt_since.unwrap_or(at));
+            if is_odd && odd > usual && !link.out.is_following() {
                 self.survey(link);
             }
         }
@@ -120,6 +127,7 @@ impl Agreement {
     /// Drops the old answers.
     pub fn sweep(&mut self, now: Time) {
         self.answers.retain(|_, answer| now < answer.at + ANSWER_LIFETIME);
+        self.in_doubt_since.take_if(|_| self.answers.is_empty());
     }
 
     /// How the peers differ from this node, if enough of them do.
@@ -140,12 +148,16 @@ impl Agreement {
         let (env, [usual, odd]) = (&link.env, self.weigh(link, is_odd));
         let has_asked_guests = self.answers.keys().any(|peer| peer.is_guest());
         let upstreams = link.out.upstreams.as_ref().filter(|_| has_asked_guests);
-        let is_over_a_third =
-            upstreams.is_none() && 3 * odd > env.cluster.epoch_at(env.now).total_stake();
+        let epoch = env.cluster.epoch_at(env.now);
+        let me = env.me.filter(|_| upstreams.is_none()).and_then(|me| epoch.member(me));
+        let own = me.map_or(0, |it| u128::from(it.stake));
+        let has_surveyed = self.in_doubt_since.is_some_and(|it| env.now >= it + SURVEY_TIME);
+        let parts = if has_surveyed { 3 } else { 2 };
+        let is_enough = upstreams.is_none() && parts * odd > epoch.total_stake();
         // The first few peers that a node hears may be a minority, which must not make it unready.
         let has_heard_enough = env.now >= env.started + ANSWER_LIFETIME
             || upstreams.is_some_and(|all| self.answers.len() >= all.len());
-        odd > usual && (is_over_a_third || (usual == 0 && has_heard_enough))
+        odd > usual && odd >= usual + own && (is_enough || (usual == 0 && has_heard_enough))
     }
 
     /// The stake of the other answers, and that of the odd ones. A follower's upstreams weigh alike.

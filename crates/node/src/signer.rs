@@ -210,6 +210,14 @@ impl Signing {
         self.term_reports.strong_count() > 0
     }
 
+    /// Has nothing signed for as long as the node's port `is_taken`.
+    pub(crate) fn wait_for_port(&mut self, is_taken: bool) {
+        self.stopped_by.take_if(|it| *it == SignerFault::PortTaken);
+        if is_taken {
+            self.stopped_by.get_or_insert(SignerFault::PortTaken);
+        }
+    }
+
     /// Returns the signature, if the signer gives it at once. Otherwise the answer is reported later.
     pub(crate) fn request(&mut self, request: SignRequest) -> Option<VerifiedHeader> {
         if let Some(fault) = self.stopped_by.clone() {

@@ -21,7 +21,9 @@ use crate::files;
 use crate::layers::Layers;
 use crate::net::link_watch::LinkWatch;
 use crate::net::listed_names::NameRetries;
-use crate::net::listener::{Listener, SocketOptions, bind_for, default_bind, every_interface};
+use crate::net::listener::{
+    Listener, SocketOptions, bind_for, default_bind, every_interface, may_lack_epoch,
+};
 use crate::net::moves_record::MovesRecord;
 use crate::net::outbox::Outbox;
 use crate::net::readers::Readers;
@@ -109,7 +111,7 @@ fn launch(
 ) -> Result<Transport, StartError> {
     let own_key = tenure.host.first().key;
     let listed = default_bind(layers.cluster(), &own_key, clock.now());
-    let listener = listen(&config, own_key, listed, layers.env.lacks_epoch_at(clock.now()))?;
+    let listener = listen(&config, own_key, listed, may_lack_epoch(&layers, clock.now()))?;
     layers.announce_address(config.public_address);
     let (address, socket) = (listener.watch_address(), listener.socket.clone());
 

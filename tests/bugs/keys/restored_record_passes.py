@@ -44,6 +44,8 @@ def trial(folder):
     a.stop_signer(), a.stop()
     sh("cp -a s backup")
     rig.KESTREL = new
+    if OLD:
+        rig.run("migrate", "--signer", folder / "s/key/signing.key", "--cluster", net.cluster, "--signed-elsewhere", "none")
     start()
     assert publish(5)
     a.stop_signer(), a.stop()

@@ -106,4 +106,9 @@ pub enum SignerFault {
          host, and restart this one"
     )]
     OtherHostSigns(Slot),
+    #[error(
+        "this node signs nothing while its listed port is taken, perhaps by another copy of it; stop \
+         one of the two programs, or give this node a free port as its `public_address`"
+    )]
+    PortTaken,
 }

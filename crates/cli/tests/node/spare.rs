@@ -236,7 +236,8 @@ async fn an_old_handover_is_not_repeated_to_a_spare_that_has_lost_its_disk() {
     hosts.at(OTHER, "take-over --from node-3/node.toml").ok();
     for _ in ["its data folder", "its record of terms too"] {
         hosts.wipe(SPARE).await;
-        hosts.at(SPARE, "take-over --from node-0/node.toml").says(1, "has nothing to hand over");
+        hosts.at(SPARE, "take-over --from node-0/node.toml").says(1, "--force");
+        hosts.assert_refuses(SPARE, 1, "stands by").await;
         std::fs::remove_dir_all(hosts.net.borrow().path("node-3/node.key.terms")).unwrap();
     }
     hosts.at(SPARE, "take-over --from node-4/node.toml").says(0, "in term 3");

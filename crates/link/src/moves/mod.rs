@@ -189,8 +189,11 @@ impl Moves {
                     self.challenge(env, out, from, (subject, address));
                 }
             }
-            // Otherwise a stranger could pass a challenge on, and have its own address confirmed.
-            Move::Challenge(challenge, _) if challenge.address != self.own_address(env, me) => {
+            // Otherwise a stranger could pass a challenge on, and have its own address confirmed. The answer of a node that
+            // announces nothing confirms only the address that the peer lists, which the node may know by another.
+            Move::Challenge(challenge, _)
+                if self.own.address.is_some_and(|it| it != challenge.address) =>
+            {
                 return Err(DropReason::Unsolicited);
             }
             Move::Challenge(challenge, reply_to) => {

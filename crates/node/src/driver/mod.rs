@@ -150,6 +150,7 @@ impl Driver {
             host.outbox.move_to(host.listener.socket.clone());
             host.readers.move_to(host.listener.socket.clone());
         }
+        self.core.signing.wait_for_port(self.core.host.listener.may_be_a_copy());
         datagrams
     }
 

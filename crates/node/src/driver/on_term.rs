@@ -18,6 +18,7 @@ impl<H: Host> Core<H> {
     pub(super) fn handle_term_command(&mut self, command: TermCommand) {
         match command {
             TermCommand::Bid(reply) => answer(reply, self.bid()),
+            TermCommand::Save(reply) => self.signing.tenure.save(reply),
             TermCommand::HandOver(bid, reply) => answer(reply, self.hand_over(bid)),
             TermCommand::Check(term, warrant, reply) => {
                 answer(reply, self.signing.tenure.check(term, warrant).map_err(Error::from))
@@ -43,7 +44,7 @@ impl<H: Host> Core<H> {
 
     fn enter_term(&mut self, term: Term, warrant: Warrant, gives_floor: bool) -> Result<(), Error> {
         if self.signing.tenure.enter(self.now, term, warrant)? {
-            self.follow_term(term);
+            self.follow_term(term, !matches!(warrant, Warrant::Signer));
         }
         // When a takeover is repeated, the signer's floor is above the block that this node is publishing.
         if gives_floor && self.protocol.broadcast().signing_floor().is_none() {
@@ -59,7 +60,7 @@ impl<H: Host> Core<H> {
         let before = tenure.term();
         let outcome = tenure.hand_over(bid, made_at, floor);
         if let Some(term) = tenure.term().filter(|&it| Some(it) != before) {
-            self.follow_term(term);
+            self.follow_term(term, true);
         }
         outcome
     }
@@ -78,10 +79,11 @@ impl<H: Host> Core<H> {
         }
     }
 
-    fn follow_term(&mut self, term: Term) {
+    /// If the term `needs_record`, a later process that does not find it there stands by.
+    fn follow_term(&mut self, term: Term, needs_record: bool) {
         let protocol = self.protocol.ledger();
         protocol.change_keys(self.now, self.signing.tenure.keys());
-        protocol.record_term(term, self.signing.tenure.is_saved());
+        protocol.record_term(term, needs_record);
         self.signing.stopped_by = None;
         let Term { number, holder, .. } = term;
         if self.signing.tenure.is_validator() {

@@ -8,7 +8,7 @@ use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::thread::{self, JoinHandle};
 
-use kestrel_protocol::{Link, Time, Unresolved};
+use kestrel_protocol::{Link, Time, Unresolved, is_unicast};
 
 use crate::net::host_name::{port_of_name, resolve_address};
 use crate::net::resolver::{LOOKUP_PERIOD, source_ip};
@@ -54,6 +54,11 @@ fn as_peers_see(
     let elsewhere = || known.iter().filter(|it| !it.ip().is_loopback());
     let is_all_local = || elsewhere().next().is_none() && known.len() >= entries.min(2);
     let is_meant = name.starts_with("localhost:") || name.parse::<SocketAddr>().is_ok();
+    if !is_meant && !is_unicast(found) {
+        return Err(io::Error::other(format!(
+            "`{name}` stands for {found}, which is no single host"
+        )));
+    }
     if !found.ip().is_loopback() || is_meant || is_all_local() {
         return Ok(found);
     }
@@ -130,7 +135,7 @@ mod tests {
     fn resolved(written: &[&str]) -> io::Result<Vec<String>> {
         let look_up = |text: &str| {
             let text = text.replace("own", "127.0.1.1").replace("localhost", "127.0.0.1");
-            let text = text.replace("parked", "127.0.0.1");
+            let text = text.replace("parked", "127.0.0.1").replace("blocked", "0.0.0.0");
             text.replace("peer", "192.0.2.1").parse().map_err(io::Error::other)
         };
         let (addresses, unresolved) = resolve_entries(written, look_up)?;
@@ -155,6 +160,12 @@ mod tests {
     #[test]
     fn two_names_that_stand_for_this_machine_do_not_share_its_address() {
         assert_eq!(resolved(&["own:1", "parked:1", "0.0.0.0:2"]).unwrap(), ["?", "?", "0.0.0.0:2"]);
+    }
+
+    // Bug 1102.
+    #[test]
+    fn a_name_that_stands_for_no_single_host_is_looked_up_again() {
+        assert_eq!(resolved(&["peer:1", "blocked:1"]).unwrap(), ["192.0.2.1:1", "?"]);
     }
 
     // Bug 818.

@@ -10,6 +10,7 @@
 mod record;
 mod tenure;
 mod ticket;
+mod writer;
 
 use kestrel_protocol::{NodeKeys, Term};
 use kestrel_shred::{ClusterId, PublicKey, SecretKey, Slot};
@@ -62,7 +63,7 @@ pub enum TakeoverError {
     )]
     Lapsed,
     #[error(
-        "the handover was interrupted, and another host may have been forced to take over since; if one \
+        "the handover was interrupted, and another host may have taken over since; if one \
          has, ask that; if every other host stands by or stays off, run `kestrel take-over` again with \
          --force and --floor added (Node::force_take_over)"
     )]
@@ -100,10 +101,12 @@ pub enum TakeoverError {
 /// What the calls below, and the signer, ask of the packet thread.
 pub(crate) enum TermCommand {
     Bid(Replier<Claim>),
+    /// Answered when the record of terms has all decisions so far. It also shows that the record can be written.
+    Save(Replier<()>),
     HandOver(Claim, Replier<Claim>),
     /// Whether `Enter` would be taken. It changes nothing.
     Check(Term, Warrant, Replier<()>),
-    /// Answered when the term is on disk. If it `gives_floor`, a process that has no floor gets the term's.
+    /// Answered when the term is in the data folder. If it `gives_floor`, a process that has no floor gets the term's.
     Enter {
         term: Term,
         warrant: Warrant,
@@ -166,7 +169,9 @@ impl Node {
         if listed != Some(self.host.validator.transport_key.public()) {
             return Err(TakeoverError::WrongKeys(self.key).into());
         }
-        Ok(self.host.write(self.ask(TermCommand::Bid).await?))
+        let claim = self.ask(TermCommand::Bid).await?;
+        let memory = self.ask(TermCommand::Save).await.map_or(0, |()| claim.memory);
+        Ok(self.host.write(Claim { memory, ..claim }))
     }
 
     /// Stops being the validator, in favour of the spare that has made `bid`, and returns the ticket with which that
@@ -175,11 +180,18 @@ impl Node {
     ///
     /// The node must have [its floor](crate::Transport::allow_signing_from), or it could not say what has been
     /// signed. If the ticket is lost, call again with a bid of the same spare, and [force](Self::force_take_over) that.
-    /// That is refused if the spare has lost its [record of terms](Config::terms_dir) meanwhile, or another spare has asked.
     pub async fn hand_over(&self, bid: &Ticket) -> Result<Ticket, Error> {
         let is_others = |it: &Claim| Some(it.term.holder) != self.spare_key() && !it.is_handed_over;
         let bid = self.host.read(bid).filter(is_others).ok_or(TakeoverError::BadTicket)?;
-        Ok(self.host.write(self.ask(|reply| TermCommand::HandOver(bid, reply)).await?))
+        if bid.memory == 0 {
+            return Err(TakeoverError::SpareKeepsNoRecord.into());
+        }
+        // The validator must not stop for a handover that cannot be recorded.
+        if !self.status().await?.stands_by {
+            self.ask(TermCommand::Save).await?;
+        }
+        let answer = self.ask(|reply| TermCommand::HandOver(bid, reply)).await?;
+        self.ask(TermCommand::Save).await.map(|()| self.host.write(answer))
     }
 
     /// Makes this spare the validator, and returns once that is on disk. The node keeps its chain, its readiness
@@ -240,7 +252,10 @@ impl Node {
                 let term = fencing.await.map_err(TakeoverError::Signer)?;
                 self.enter_term(term, Warrant::Signer, true).await
             }
-            None => self.enter_term(claim.term, warrant, claim.process == self.host.process).await,
+            None => {
+                self.ask(TermCommand::Save).await?;
+                self.enter_term(claim.term, warrant, claim.process == self.host.process).await
+            }
         }
     }
 
@@ -251,7 +266,11 @@ impl Node {
         gives_floor: bool,
     ) -> Result<Term, Error> {
         self.ask(|reply| TermCommand::Enter { term, warrant, gives_floor, reply }).await?;
-        Ok(term)
+        match (self.ask(TermCommand::Save).await, warrant) {
+            // A signer keeps the term for a host that cannot.
+            (Ok(()), _) | (_, Warrant::Signer) => Ok(term),
+            (Err(error), _) => Err(error),
+        }
     }
 
     async fn ask<T>(&self, command: impl FnOnce(Replier<T>) -> TermCommand) -> Result<T, Error> {

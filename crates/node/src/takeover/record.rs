@@ -23,44 +23,40 @@ pub(super) struct Memory {
     pub(super) term: Option<Term>,
     /// Whether a later term may have begun, so that the host stands by even if `term` names it.
     pub(super) is_in_doubt: bool,
-    /// If this host began `term` by handing over, the id of the memory that it handed over to. Otherwise 0.
-    pub(super) heir: u64,
 }
 
 impl Memory {
     pub(super) fn new(term: Option<Term>, is_in_doubt: bool) -> Self {
-        Self { id: u64::from_le_bytes(random()).max(1), term, is_in_doubt, heir: 0 }
+        Self { id: u64::from_le_bytes(random()).max(1), term, is_in_doubt }
     }
 
     fn to_text(self, stamp: &str) -> String {
-        let Self { id, term, is_in_doubt, heir } = self;
+        let Self { id, term, is_in_doubt } = self;
         let term = term.map(|it| format!("{} {} {}", it.number, it.holder, it.floor.0));
         let term = term.as_deref().unwrap_or("none");
-        format!("stamp {stamp}\nid {id}\nin-doubt {is_in_doubt}\nheir {heir}\nterm {term}\n")
+        format!("stamp {stamp}\nid {id}\nin-doubt {is_in_doubt}\nterm {term}\n")
     }
 
     fn parse(text: &str) -> Option<(Self, &str)> {
         let words = Vec::from_iter(text.strip_suffix('\n')?.split_whitespace());
-        let ["stamp", stamp, "id", id, "in-doubt", doubt, "heir", heir, "term", ref term @ ..] =
-            words[..]
-        else {
+        let ["stamp", stamp, "id", id, "in-doubt", doubt, ref rest @ ..] = words[..] else {
             return None;
         };
-        let term = match *term {
-            ["none"] => None,
-            [number, holder, floor] => Some(Term {
+        let term = match *rest {
+            [.., "term", "none"] => None,
+            [.., "term", number, holder, floor] => Some(Term {
                 number: number.parse().ok()?,
                 holder: holder.parse().ok()?,
                 floor: Slot(floor.parse().ok()?),
             }),
             _ => return None,
         };
-        let (id, heir) = (id.parse().ok()?, heir.parse().ok()?);
-        Some((Self { id, term, is_in_doubt: doubt.parse().ok()?, heir }, stamp))
+        Some((Self { id: id.parse().ok()?, term, is_in_doubt: doubt.parse().ok()? }, stamp))
     }
 }
 
 /// The file that holds a [`Memory`]. A test rig that has no real disk has none.
+#[derive(Clone)]
 pub(super) struct Record(Option<PathBuf>);
 
 impl Record {
@@ -113,6 +109,8 @@ impl Record {
             }
             replace_stamped(path, |stamp| memory.to_text(stamp)).map(drop)
         };
-        write().map_err(|error| TakeoverError::Record(format!("{}: {error}", dir.display())))
+        write()
+            .map_err(|error| TakeoverError::Record(format!("{}: {error}", dir.display())))
+            .inspect_err(|error| tracing::warn!("{error}"))
     }
 }

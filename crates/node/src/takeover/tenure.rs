@@ -1,8 +1,7 @@
 //! Whether this host is the validator, and every decision that changes that.
 //!
-//! A host becomes the validator only once its record says so, unless a signer keeps the term for it. It stops being the
-//! validator whether or not the record can be written. The packet thread writes the record itself, so that nothing is
-//! signed between a decision and its being durable. That takes two syncs for each step of a takeover.
+//! A decision has effect at once, and is recorded in the background. Nobody is told of it before it is durable, so a host
+//! that forgets a handover has no successor, and one that forgets its own term merely stands by.
 
 use std::sync::Arc;
 
@@ -10,9 +9,11 @@ use kestrel_protocol::{NodeKeys, Term, Time};
 use kestrel_shred::Slot;
 
 use super::record::{Memory, Record};
+use super::writer::Writer;
 use super::{Claim, HostKeys, TakeoverError};
 use crate::config::Config;
 use crate::error::Error;
+use crate::reply::{Replier, Reply};
 
 /// On whose word a host enters a term.
 #[derive(Clone, Copy)]
@@ -29,10 +30,9 @@ pub(crate) enum Warrant {
 
 pub(crate) struct Tenure {
     pub(crate) host: Arc<HostKeys>,
-    record: Record,
+    writer: Writer,
     memory: Memory,
-    /// Whether this process has written `memory` to the record.
-    is_saved: bool,
+    was_saved: bool,
     /// The monotonic time at which this process entered its term, or started.
     since: Time,
     /// The slot after the highest in which this process has seen a block of the validator.
@@ -51,24 +51,16 @@ impl Tenure {
         let (logged, had_record) = logged.unzip();
         let recalled = record.recall(logged, had_record == Some(true));
         let memory = recalled.unwrap_or_else(|| Memory::new(logged, true));
-        let mut this = Self {
-            host: host.into(),
-            memory,
-            record,
-            is_saved: false,
-            since: now,
-            seen_floor: Slot(0),
-        };
         // A record that cannot be read now may be readable at the next start, and so is left alone.
-        if recalled.is_some_and(|it| it.term.is_some()) {
-            // A failure is logged, and the data folder still has the term.
-            let _ = this.try_record();
-        }
-        this
+        // A failure to write is logged, and the data folder still has the term.
+        let was_saved = recalled.is_some_and(|it| it.term.is_some() && record.write(it).is_ok());
+        let writer = Writer::new(record);
+        Self { host: host.into(), memory, writer, was_saved, since: now, seen_floor: Slot(0) }
     }
 
+    /// Whether the term with which this process started was written to the record.
     pub(crate) fn is_saved(&self) -> bool {
-        self.is_saved
+        self.was_saved
     }
 
     pub(crate) fn term(&self) -> Option<Term> {
@@ -109,19 +101,14 @@ impl Tenure {
         })
     }
 
-    fn remember(&mut self, memory: Memory) -> Result<(), TakeoverError> {
-        if !self.is_saved || memory != self.memory {
-            (self.memory, self.is_saved) = (memory, false);
-            self.record.write(memory).inspect_err(|error| tracing::warn!("{error}"))?;
-            self.is_saved = true;
-        }
-        Ok(())
+    fn remember(&mut self, memory: Memory) {
+        self.memory = memory;
+        self.save(Reply::new().0);
     }
 
-    /// Finds out, while nothing has changed yet, whether the record can be written.
-    fn try_record(&mut self) -> Result<(), TakeoverError> {
-        self.is_saved = false;
-        self.remember(self.memory)
+    /// Answers once all decisions so far are durable.
+    pub(crate) fn save(&mut self, reply: Replier<()>) {
+        self.writer.write(self.memory, reply);
     }
 
     /// Notes that the validator has signed `slot`. A bid tells the signer, whose record is stale if it lacks that.
@@ -129,11 +116,11 @@ impl Tenure {
         self.seen_floor = self.seen_floor.max(slot.next());
     }
 
-    pub(crate) fn bid(&mut self, made_at: Time) -> Result<Claim, TakeoverError> {
+    pub(crate) fn bid(&self, made_at: Time) -> Result<Claim, TakeoverError> {
         let holder = self.host.spare_key().ok_or(TakeoverError::NoSpareKey)?;
         let (seen, process) = (self.number(), self.host.process);
         let number = seen.saturating_add((!self.is_validator()).into());
-        let memory = self.try_record().map_or(0, |()| self.memory.id);
+        let memory = self.memory.id;
         let term = Term { number, holder, floor: self.seen_floor };
         Ok(Claim { term, seen, made_at, memory, process, is_handed_over: false })
     }
@@ -146,21 +133,9 @@ impl Tenure {
         made_at: Time,
         floor: Result<Slot, Error>,
     ) -> Result<Claim, Error> {
-        if bid.memory == 0 {
-            return Err(TakeoverError::SpareKeepsNoRecord.into());
-        }
         if !self.is_validator() {
-            // Another spare is about to be told to use force, after which the heir must not take over.
-            if self.memory.heir != 0 && self.term().is_some_and(|it| it.holder != bid.term.holder) {
-                self.remember(Memory { heir: 0, ..self.memory })?;
-            }
-            // Only the memory that was handed over to can know whether the term has ended since.
-            let is_owed = |it: &Term| {
-                (it.holder, self.memory.heir) == (bid.term.holder, bid.memory)
-                    && bid.seen <= it.number
-            };
+            let is_owed = |it: &Term| it.holder == bid.term.holder && bid.seen <= it.number;
             let term = self.term().filter(is_owed).ok_or(TakeoverError::StandsBy)?;
-            self.remember(self.memory)?;
             return Ok(Claim { term, process: 0, is_handed_over: true, ..bid });
         }
         if bid.seen > self.number() {
@@ -171,9 +146,8 @@ impl Tenure {
             return Err(TakeoverError::Overtaken(known).into());
         }
         let floor = floor?;
-        self.try_record()?;
         let term = Term { number: self.number().saturating_add(1), floor, ..bid.term };
-        self.remember(Memory { term: Some(term), heir: bid.memory, ..self.memory })?;
+        self.remember(Memory { term: Some(term), ..self.memory });
         Ok(Claim { term, is_handed_over: true, ..bid })
     }
 
@@ -205,12 +179,7 @@ impl Tenure {
         if self.knows(term) && !before.is_in_doubt {
             return Ok(false);
         }
-        let saved =
-            self.remember(Memory { term: Some(term), is_in_doubt: false, heir: 0, ..before });
-        if let (Err(error), Warrant::Memory(_)) = (saved, warrant) {
-            self.memory = before;
-            return Err(error);
-        }
+        self.remember(Memory { term: Some(term), is_in_doubt: false, ..before });
         self.since = now;
         Ok(true)
     }
@@ -218,6 +187,6 @@ impl Tenure {
     /// Stands by, also after a restart, since a host of a later term has been heard.
     pub(crate) fn give_way(&mut self) {
         // If this fails it is logged, and the next process has to hear that host again.
-        let _ = self.remember(Memory::new(self.term(), true));
+        self.remember(Memory::new(self.term(), true));
     }
 }

@@ -126,12 +126,34 @@ fn a_validator_starts_on_an_empty_disk_although_another_now_has_its_first_port()
 
 // Bug 298.
 #[test]
-#[should_panic(expected = "it cannot be given its epoch")]
 fn under_consensus_a_validator_starts_although_another_may_have_its_first_port() {
     let mut rig = Rig::until(0, 2);
     rig.file.schedule = ScheduleKind::Consensus;
     let _taken = UdpSocket::bind(rig.file.validators[0].address).unwrap();
     assert!(Node::start(rig.config(0)).is_ok(), "it cannot be given its epoch");
+}
+
+// Bug 1101.
+#[test]
+fn a_second_copy_that_starts_on_another_port_signs_only_once_it_has_the_listed_one() {
+    let mut rig = Rig::until(0, 1);
+    rig.keys.push(rig.keys[0].clone());
+    rig.file.genesis_unix_ms -= 1_000_000;
+    let [first, copy] = [0, 1].map(|it| Node::start(rig.config(it)).unwrap());
+    run(async {
+        copy.add_epoch(rig.epoch(1, 1)).await?;
+        copy.set_last_root(None).await?;
+        copy.allow_signing_from(Slot(0)).await?;
+        let publish =
+            async || copy.publish(copy.status().await?.next_leader_slots[1], None, "").await;
+        let refusal = publish().await.expect_err("both copies sign");
+        assert!(refusal.to_string().contains("port is taken"), "{refusal}");
+        first.shutdown().await;
+        while publish().await.is_err() {
+            pause().await;
+        }
+        Ok(())
+    });
 }
 
 /// Starts both validators, and waits until an epoch has given each the other's port.

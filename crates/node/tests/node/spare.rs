@@ -524,10 +524,7 @@ async fn outlives_force(asks_first: bool) -> Result<bool, Error> {
         assert_eq!(old.hand_over(&bid).await, Err(TakeoverError::StandsBy.into()));
     }
     other.force_take_over(&bid, Slot(1)).await?;
-    let Ok(answer) = hosts.restart(old, 0).await?.hand_over(&spare.bid().await?).await else {
-        return Ok(false);
-    };
-    assert!(!asks_first, "the old host has repeated its answer");
+    let answer = hosts.restart(old, 0).await?.hand_over(&spare.bid().await?).await?;
     Ok(spare.take_over(&answer).await.is_ok())
 }
 

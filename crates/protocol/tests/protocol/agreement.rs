@@ -165,3 +165,19 @@ fn a_node_with_other_settings_finds_out_within_a_few_round_trips() {
         }
     }
 }
+
+// Bug 1031.
+#[test]
+fn a_minority_of_over_a_third_with_other_settings_makes_only_itself_unready() {
+    for stakes in [vec![33, 33, 35], vec![60, 40], vec![90, 10]] {
+        let (odd, file) = (stakes.len() - 1, file(stakes));
+        let mut net = Net::new(file.clone());
+        restart_with(&mut net, odd, with_other_fanout(file));
+        for _ in 0..5 {
+            net.run(20_000);
+            assert!(!net.nodes[..odd].iter().any(was_ever_told_of_a_difference));
+            assert_eq!(readiness(&net, odd), Err(NotReady::OtherSettings));
+            net.restart(0, Disk::default());
+        }
+    }
+}

@@ -171,6 +171,22 @@ fn a_validator_moves_on_and_then_back_whether_or_not_it_announces_the_return() {
     assert!(take_greetings(&mut net).iter().all(|(_, it)| Move::of(it).is_none()));
 }
 
+// Bug 1014. Its machine resolves its name otherwise than its peers do.
+#[test]
+fn a_validator_that_is_wrong_about_its_listed_address_is_found_when_it_returns_there() {
+    let mut file = file([1; 8]);
+    let mut net = running(file.clone());
+    move_to(&mut net, MOVER, elsewhere(1));
+    net.run(1000);
+    assert_found(&net, MOVER, elsewhere(1));
+    let listed = std::mem::replace(&mut file.validators[MOVER].address, elsewhere(2));
+    let usual = std::mem::replace(&mut net.cluster, Arc::new(Cluster::new(file).unwrap()));
+    restart(&mut net, MOVER);
+    (net.cluster, net.nodes[MOVER].address) = (usual, listed);
+    net.run(5000);
+    assert_found(&net, MOVER, listed);
+}
+
 #[test]
 fn movers_find_each_other_although_each_knows_only_the_others_old_addresses() {
     let mut net = running(file([1; 8]));

@@ -123,7 +123,7 @@ impl Entry {
             );
             ensure!(
                 old_host_has_stopped || (self.has_served && claim.number - 1 == number),
-                "the validator may have its signer on another copy of the key; give it one on this copy, \
+                "this copy of the key cannot fence the validator, which may use another; give it a signer here, \
                  or run `kestrel take-over` with --from, or with --force if that host is off for good"
             );
             ensure!(
