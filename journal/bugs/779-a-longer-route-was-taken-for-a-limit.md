@@ -38,4 +38,6 @@ of the limit while sets fall short. The table above is from before these changes
 The released rule held on 13. Most of these differences are within chance, and the final code holds on 8 of the test's 10 seeds.
 Having repair yield to a harmless delay gave 3 of 10. Keeping a limit from rising while sets fall short made a mended node catch up too slowly.
 
+With four times the load that 30 nodes carry, four seeds delivered 78 to 97% of the capacity, where the released rule delivered 89 to 103%. The cause of that cost is not known.
+
 **What is left.** If sets fall short for another reason at about the time of a delay, the two are still taken for a limit.

@@ -85,13 +85,13 @@ struct Lap {
     overflow: Option<Overflow>,
 }
 
-/// Which of a node's own buffers has dropped packets for want of room.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// Which of a node's own buffers has dropped packets for want of room. If both have, the greater one counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Overflow {
-    /// The socket's, since packets came faster than they were read.
-    Receiving,
     /// The queue for sending.
     Sending,
+    /// The socket's, since packets came faster than they were read.
+    Receiving,
 }
 
 impl Lap {
@@ -263,7 +263,7 @@ impl Gauge {
     pub(crate) fn note_overflow(&mut self, now: Time, overflow: Overflow) {
         self.overflowing_until = now + OVERFLOW_LIFETIME;
         if let Some(lap) = self.laps.back_mut() {
-            lap.overflow = Some(overflow);
+            lap.overflow = lap.overflow.max(Some(overflow));
         }
     }
 
@@ -438,6 +438,21 @@ mod tests {
         assert_eq!(gauge.limit(now), None);
         gauge.note_shortfall(now);
         assert!(gauge.is_full(now) && gauge.limit(now) < Some(Rate::mbit(100)));
+    }
+
+    #[test]
+    fn drops_in_sending_do_not_hide_those_in_receiving() {
+        let mut gauge = Gauge::new(Time(0));
+        for now in (1..=100).map(|nth| Time(0) + PROBE_SPACING * nth) {
+            gauge.traffic.received += 187_500;
+            gauge.traffic.sent += 4 * 187_500;
+            gauge.next_seat(now);
+            gauge.laps.back_mut().unwrap().marks.push(gauge.latest);
+            gauge.note_overflow(now, Overflow::Receiving);
+            gauge.note_overflow(now, Overflow::Sending);
+            gauge.judge(now, Rate(0));
+        }
+        assert!(gauge.limit(Time(0) + PROBE_SPACING * 100).unwrap() < Rate::mbit(110));
     }
 
     #[test]

@@ -34,13 +34,14 @@ impl Broadcast {
         }
     }
 
-    /// How many bytes of blocks a second the network is thought to carry (O2). A block of more than one slot's
-    /// worth waits for those before it, and may be refused with
+    /// How many bytes of blocks a second the network is thought to carry in each lane that this node leads (O2). A
+    /// block of more than one slot's worth may wait for those before it, and may be refused with
     /// [`PublishError::OverCapacity`](crate::leader::errors::PublishError::OverCapacity).
     pub fn capacity_bytes_per_second(&self, link: &Link, now: Time) -> u64 {
         let links = self.links(link, now);
-        let failing = self.feedback.service.capacity(now, links.capacity);
-        if links.is_limited() { links.capacity as u64 } else { failing as u64 }
+        let rate = links.of_a_lane(&link.env);
+        let failing = self.feedback.service.capacity(now, rate);
+        if links.is_limited() { rate as u64 } else { failing as u64 }
     }
 
     /// Whether the network has lately been at its limit, so that [the capacity](Self::capacity_bytes_per_second)

@@ -11,19 +11,24 @@ use kestrel_shred::Slot;
 
 use super::outcome::SlotOutcome;
 use crate::policy::{
-    DOUBLING_TIME, EVIDENCE_LIFETIME, LEAST_SHARE_OF_DECLARED, SLOTS_REPORTED, WAVES_END_AFTER,
+    DOUBLING_TIME, EVIDENCE_LIFETIME, JUDGE_AFTER, LEAST_SHARE_OF_DECLARED, SLOTS_REPORTED,
+    WAVES_END_AFTER,
 };
 
 /// The node is overloaded if the waves have failed it in at least `FAILED_SLOTS` of the latest
 /// `SLOTS_KEPT`. Leaders with a tenth of the stake hold that many once in 2,000 slots.
 const SLOTS_KEPT: usize = 8;
 const FAILED_SLOTS: usize = 5;
+/// With lanes the same share of the blocks must have failed, of as many slots of up to this many lanes.
+const MOST_LANES_KEPT: usize = 16;
 const _: () = assert!(SLOTS_KEPT < 2 * FAILED_SLOTS && SLOTS_REPORTED <= SLOTS_KEPT);
 /// This share of what a failing wave delivers can be data if a wave is to succeed. The rest is for
 /// recovery shreds, and for relays that send more than they receive.
 const DATA_SHARE: f64 = 0.5;
 
 struct Verdict {
+    /// A failure shows later than a success. So with short slots a verdict displaces older ones only from this time on.
+    counts_from: Time,
     expires: Time,
     delivery: Option<f32>,
     /// When the block's waves are over; [`Time::NEVER`] if they have brought it in time.
@@ -33,9 +38,11 @@ struct Verdict {
 
 #[derive(Default)]
 pub struct Service {
-    /// At most [`SLOTS_KEPT`]. They are ordered by slot and not by when they were reached, or hostile leaders
-    /// could hold their slots back, and have them judged in a row.
+    /// Those of the window, and those that do not count yet. They are ordered by slot and not by when they were
+    /// reached, or hostile leaders could hold their slots back, and have them judged in a row.
     recent: BTreeMap<Slot, Verdict>,
+    /// How many verdicts decide whether the node is overloaded.
+    window: usize,
     /// The bytes a second that the waves carried when they last failed, and when that was.
     carried: Option<(f64, Time)>,
 }
@@ -46,8 +53,14 @@ impl Service {
         let lifetime = EVIDENCE_LIFETIME.max(env.cluster.clock().slot_len * SLOTS_KEPT as u32);
         let (expires, delivery) = (env.now + lifetime, outcome.delivery());
         self.recent.retain(|_, verdict| env.now < verdict.expires);
-        self.recent.insert(slot, Verdict { expires, delivery, fails_at, useful_bytes });
-        if self.recent.len() > SLOTS_KEPT {
+        let (pace, lanes) = (env.schedule().pace(), env.lanes().count());
+        let wait = (WAVES_END_AFTER - JUDGE_AFTER).saturating_sub(pace);
+        let counts_from = env.now + wait;
+        self.recent
+            .insert(slot, Verdict { counts_from, expires, delivery, fails_at, useful_bytes });
+        self.window = SLOTS_KEPT * lanes.min(MOST_LANES_KEPT);
+        let waiting = self.recent.values().filter(|it| env.now < it.counts_from).count();
+        while self.recent.len() > self.window + waiting {
             self.recent.pop_first();
         }
         if fails_at < Time::NEVER && self.is_overloaded(env.now) {
@@ -91,7 +104,9 @@ impl Service {
 
     /// Whether the waves have failed to bring most of the recent blocks.
     pub fn is_overloaded(&self, now: Time) -> bool {
-        self.fresh(now).filter(|verdict| now >= verdict.fails_at).count() >= FAILED_SLOTS
+        let counted = || self.fresh(now).filter(|it| now >= it.counts_from).take(self.window);
+        let failed = counted().filter(|verdict| now >= verdict.fails_at).count();
+        failed * SLOTS_KEPT >= FAILED_SLOTS * counted().count().max(SLOTS_KEPT)
     }
 
     /// How many bytes of blocks a second to advise where the links should carry `declared`, and no queue has

@@ -80,6 +80,10 @@ impl Parked {
         from: ValidatorIndex,
         packet: Packet,
     ) -> bool {
+        // A timer that seemed overdue would make the node take itself for starved.
+        if self.wake_at() == Time::NEVER {
+            self.ask_at = self.ask_at.max(env.now);
+        }
         let own_places = COMMON_PLACES.div_ceil(env.cluster.epoch_at(env.now).members().len());
         let own = self.counts.entry(from).or_default();
         if self.total >= COMMON_PLACES && *own >= own_places {

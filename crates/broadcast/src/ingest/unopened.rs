@@ -16,10 +16,12 @@ use kestrel_link::wire::packet::{Body, Packet, Route};
 use kestrel_shred::{PAYLOAD_BYTES, SetId, Slot};
 use rustc_hash::FxHashMap;
 
-/// There is room for this many packets for each data shred of the largest block, which covers all
+/// There is room for this many packets for each data shred of each lane's largest block, which covers all
 /// its waves, and never for fewer than `FEWEST_PLACES`.
 const PLACES_PER_DATA_SHRED: usize = 4;
 const FEWEST_PLACES: usize = 4096;
+/// The lanes together have no more than this, which is about 128 MB, unless one lane needs more.
+const PLACES_FOR_LANES: usize = 80_000;
 
 /// For so many slots it is remembered that their feed was dropped. That is 16 in each of the most lanes.
 const DROPPED_FEEDS: usize = 4096;
@@ -67,8 +69,7 @@ impl Unopened {
         self.arrivals += 1;
         self.change_queue(from, |queue| _ = queue.insert(arrival, (slot, tag)));
 
-        let data_shreds = env.cluster.largest_block_bytes() / PAYLOAD_BYTES;
-        let is_full = self.packets.len() > (PLACES_PER_DATA_SHRED * data_shreds).max(FEWEST_PLACES);
+        let is_full = self.packets.len() > places(env);
         if is_full && let Some(&(_, heaviest)) = self.lengths.last() {
             let (slot, dropped) = self.drop_oldest(heaviest);
             if matches!(dropped.body, Body::Shred(Route::Feed, _)) {
@@ -152,6 +153,11 @@ impl Unopened {
         }
         result
     }
+}
+
+fn places(env: &Env) -> usize {
+    let of_a_lane = PLACES_PER_DATA_SHRED * (env.cluster.largest_block_bytes() / PAYLOAD_BYTES);
+    (of_a_lane * env.lanes().count()).clamp(FEWEST_PLACES, PLACES_FOR_LANES).max(of_a_lane)
 }
 
 /// The identities of all the packets of these slots.

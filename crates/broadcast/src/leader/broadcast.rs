@@ -296,7 +296,7 @@ impl Broadcast {
                 (self.stage, self.laps.first_wave_ended) = (Stage::Laps, env.now);
                 return None;
             }
-            if self.throttle.holds_back(env, out, shared, publication) {
+            if self.throttle.holds_back(env, out, shared, (publication, &self.first_wave)) {
                 return go_on.or(Some(self.throttle.review_at));
             }
             let most = largest_batch(&env.cluster, self.throttle.links.common) as u16;

@@ -39,6 +39,8 @@ pub(crate) struct Links {
     /// The same for this node's link alone, and for the members' links with nothing to spare.
     pub(super) led: f64,
     pub(super) peak: f64,
+    /// The same for the link that this node declares.
+    led_as_declared: f64,
     /// Whether whoever sets the capacity has lately been full.
     pub(crate) is_full: bool,
 }
@@ -116,6 +118,10 @@ impl Links {
             spare_time_per_shred: spare.time_for(MAX_DATAGRAM_BYTES + IP_UDP_BYTES),
             capacity: relayed.min(led) * bytes_per_shred,
             led: led * bytes_per_shred,
+            led_as_declared: shreds_per_second(
+                env.link_rate.times(USABLE_SHARE),
+                MAX_DATAGRAM_BYTES,
+            ) * bytes_per_shred,
             peak: relayed * bytes_per_shred / median.map_or(1.0, |_| USABLE_SHARE.powi(2)),
             is_full: false,
         }
@@ -154,6 +160,11 @@ impl Links {
             |rank: usize| observations[rank].report.is_some_and(|it| it.has_overflowed);
         epoch.median(|rank| observations[rank].queueing).is_some_and(|it| it < STANDING_QUEUE / 2)
             && epoch.voice_of(has_overflowed) <= MINORITY
+    }
+
+    /// The bytes of blocks a second that each lane of this node can count on, however busy the other lanes are.
+    pub(crate) fn of_a_lane(&self, env: &Env) -> f64 {
+        self.capacity.min(self.led_as_declared) / env.lanes().count() as f64
     }
 
     /// Whether a measurement, and not the declared links, decides the capacity.

@@ -122,10 +122,16 @@ impl Throttle {
         env: &Env,
         out: &mut Outputs,
         shared: &mut Shared,
-        publication: &mut Publication,
+        (publication, first_wave): (&mut Publication, &FirstWave),
     ) -> bool {
         if publication.may_have_signed() || !publication.is_ready_to_sign(env) {
             return false;
+        }
+        // A block that would take under a slot is late, and not too large.
+        let time_left = env.schedule().end(self.slot) + SEND_BY - env.now;
+        if first_wave.time_for(env, publication.len) > time_left.max(env.cluster.clock().slot_len) {
+            self.refuse(env, out, publication, shared.notices);
+            return true;
         }
         let (slot_len, rate) = (env.cluster.clock().slot_len, self.links.peak * self.share);
         let (bytes, fitting) = (self.outlook.likely_bytes, self.bytes_per_slot(env));
@@ -185,8 +191,8 @@ impl Throttle {
     ) {
         publication.give_up();
         out.count(Counter::BlocksOverCapacity);
-        let fitted =
-            if let Turn::Missed(bytes) = self.turn { bytes } else { self.bytes_per_slot(env) };
+        let advised = self.links.of_a_lane(env) * env.cluster.clock().slot_len.as_secs_f64();
+        let fitted = if let Turn::Missed(bytes) = self.turn { bytes } else { advised as usize };
         let why = PublishError::OverCapacity(fitted);
         notices.push(Notice::Failed(self.slot, why));
     }

@@ -19,7 +19,7 @@ use kestrel_link::wire::status::Status;
 use super::age::Stamps;
 use super::next_beat;
 use super::statuses::LONGEST_PAUSE;
-use crate::policy::{PARTNERS, QUIET_PERIOD, UNKNOWN_ROUND_TRIP};
+use crate::policy::{PARTNERS, QUIET_PERIOD, SEND_BY, UNKNOWN_ROUND_TRIP};
 use crate::tree::{scale, split_mix};
 
 /// A circle has about this many members with stake, so a region with a twentieth of the members has a few in it.
@@ -47,6 +47,8 @@ struct Peer {
     /// When its next status is overdue, if it is a ward. It stays one until it answers a probe after that.
     overdue_at: Option<Time>,
     stamps: Option<Stamps>,
+    /// When it goes, if only an earlier epoch has it in the circle. Until then that epoch's blocks may need partners.
+    leaves_at: Option<Time>,
 }
 
 impl Peer {
@@ -92,8 +94,8 @@ pub(super) struct Partner {
 
 #[derive(Default)]
 pub struct Circle {
-    /// The digest of the epoch from which `peers` was drawn.
-    drawn_for: Option<u64>,
+    /// The digest of the epoch from which `peers` was drawn, and who this node then was.
+    drawn_for: Option<(u64, Option<ValidatorIndex>)>,
     peers: BTreeMap<ValidatorIndex, Peer>,
     partners: Vec<Partner>,
     /// Among how many peers they were chosen, and when.
@@ -116,25 +118,40 @@ impl Circle {
         })
     }
 
+    /// Whether one failure could leave some peer with no partner but this node.
+    pub(super) fn has_few_to_push(&self) -> bool {
+        self.peers.values().filter(|it| it.stake > 0 && !it.is_down()).nth(1).is_none()
+    }
+
+    /// The peers that are not this node's partners.
+    pub(super) fn others(&self) -> impl Iterator<Item = ValidatorIndex> {
+        self.peers.keys().copied().filter(|&peer| self.partners.iter().all(|it| it.index != peer))
+    }
+
     pub(super) fn partners(&self) -> &[Partner] {
         &self.partners
     }
 
-    /// Notes a status of `from`, and returns whether it is a new one from a ward in the circle. An overdue ward may
-    /// have restarted with an earlier clock.
-    pub(super) fn note_status(&mut self, now: Time, from: ValidatorIndex, status: &Status) -> bool {
+    /// Notes a status of `from`, and returns whether that is a ward, if it is a new one from the circle. An overdue
+    /// ward may have restarted with an earlier clock.
+    pub(super) fn note_status(
+        &mut self,
+        now: Time,
+        from: ValidatorIndex,
+        status: &Status,
+    ) -> Option<bool> {
         let (stamp, is_ward) = (status.stamp, status.spare_mbit > 0);
-        let Some(peer) = self.peers.get_mut(&from) else { return false };
+        let peer = self.peers.get_mut(&from)?;
         let has_risen = stamp > peer.stamps.map(|it| it.latest);
         if stamp.is_some() && !has_risen && Some(now) < peer.overdue_at {
-            return false;
+            return None;
         }
         let earlier = peer.stamps.filter(|_| has_risen);
         peer.stamps = stamp.map(|it| earlier.map_or(Stamps::new(now, it), |all| all.then(now, it)));
         if is_ward {
             peer.overdue_at = Some(now + LONGEST_PAUSE + QUIET_PERIOD / 2);
         }
-        is_ward
+        Some(is_ward)
     }
 
     /// How long the latest status of `peer` was held up by queues, if that peer is in the circle.
@@ -149,9 +166,10 @@ impl Circle {
     /// Keeps the circle and the partners up to date, and sends the probes that are due.
     pub fn tick(&mut self, env: &Env, out: &mut Outputs) {
         let epoch = env.cluster.epoch_at(env.now);
-        if self.drawn_for.replace(epoch.short_digest()) != self.drawn_for {
+        if self.drawn_for.replace((epoch.short_digest(), env.me)) != self.drawn_for {
             self.draw(env, epoch);
         }
+        self.peers.retain(|_, peer| peer.leaves_at.is_none_or(|at| env.now < at));
         // Round trips waver, so choosing at every tick would keep breaking off pushes.
         let known = self.candidates().count();
         let up = self.candidates().filter(|(_, it)| !it.is_down()).count();
@@ -208,15 +226,17 @@ impl Circle {
     }
 
     fn draw(&mut self, env: &Env, epoch: &Epoch) {
-        let mut known = std::mem::take(&mut self.peers);
+        for peer in self.peers.values_mut() {
+            peer.leaves_at.get_or_insert(env.now + SEND_BY);
+        }
         let Some(me) = env.me.and_then(|me| epoch.member(me)) else { return };
         let prefix = |index| KeyPrefix::from(env.cluster.key(index)).0;
         for member in epoch.members().iter().filter(|it| it.index != me.index) {
             let draw =
                 scale(split_mix(prefix(me.index) ^ prefix(member.index), 0), epoch.staked().len());
             if draw < CIRCLE && me.stake.max(member.stake) > 0 {
-                let peer = known.remove(&member.index).unwrap_or_default();
-                self.peers.insert(member.index, Peer { stake: member.stake, ..peer });
+                let peer = self.peers.entry(member.index).or_default();
+                (peer.stake, peer.leaves_at) = (member.stake, None);
             }
         }
     }

@@ -53,10 +53,11 @@ impl Partners {
         from: ValidatorIndex,
         status: &Status,
     ) -> bool {
-        if !self.circle.note_status(env.now, from, status) {
+        let Some(is_ward) = self.circle.note_status(env.now, from, status) else { return false };
+        self.statuses.note_status(env.now, status);
+        if !is_ward {
             return false;
         }
-        self.statuses.note_status(env.now, status);
         self.pushes.handle_status(env, rng, from, (status, self.circle.age_of_status(from)));
         true
     }

@@ -51,6 +51,8 @@ struct Kept {
     set: Arc<CodedSet>,
     leader: ValidatorIndex,
     since: Time,
+    /// Whether it ended a pause, so that the wards have yet to wake.
+    is_first: bool,
 }
 
 /// One set's way to one ward, until the ward says that it has the set.
@@ -200,15 +202,29 @@ impl Pushes {
 
     /// Keeps a set that has just been rebuilt.
     pub fn keep(&mut self, env: &Env, set: &Arc<CodedSet>) {
+        self.keep_from(env, set, env.now);
+    }
+
+    /// Keeps a set that this node has just signed, if its wards have hardly another partner. The first wave has its
+    /// time before any of it is pushed.
+    pub fn keep_own(&mut self, env: &Env, circle: &Circle, set: &Arc<CodedSet>) {
+        if circle.has_few_to_push() {
+            let sent_by = env.now + pace::time_for_a_batch(&env.cluster, set.header().slot);
+            self.keep_from(env, set, sent_by + UNKNOWN_ROUND_TRIP);
+        }
+    }
+
+    fn keep_from(&mut self, env: &Env, set: &Arc<CodedSet>, since: Time) {
         let place @ (slot, _) = (set.header().slot, set.header().number);
         let is_of_use = env.cluster.settings().later_waves
             && env.now < env.schedule().end(slot) + SEND_BY
             && !self.kept.contains_key(&place);
         if is_of_use && let Some(leader) = env.cluster.index_of(&set.header().signer) {
             self.sweep_at = self.sweep_at.max(env.now);
-            self.kept.insert(place, Kept { set: set.clone(), leader, since: env.now });
+            let is_first = self.kept.is_empty() && self.wards.is_empty();
+            self.kept.insert(place, Kept { set: set.clone(), leader, since, is_first });
             for ward in self.wards.values_mut() {
-                ward.pushes.insert(place, Push { since: env.now, ..Push::default() });
+                ward.pushes.insert(place, Push { since, ..Push::default() });
             }
         }
     }
@@ -263,6 +279,7 @@ impl Pushes {
             ward.rounds.add(&mut out.rng, *leader, place);
         }
         ward.pushes.retain(|_, push| push.owed > 0);
+        ward.drop_ended_rounds();
     }
 
     /// Sends what the links have room for, one shred to each ward in turn.
@@ -307,7 +324,8 @@ impl Pushes {
     fn sweep(&mut self, now: Time) {
         self.wards.retain(|_, ward| now < ward.heard_at + PROMISED_WITHIN);
         self.kept.retain(|place, kept| {
-            let is_lacked = self.wards.values().any(|it| it.pushes.contains_key(place));
+            let is_lacked =
+                kept.is_first || self.wards.values().any(|it| it.pushes.contains_key(place));
             now < kept.since
                 + if is_lacked { PROMISED_WITHIN - QUIET_PERIOD } else { UNKNOWN_ROUND_TRIP }
         });

@@ -48,8 +48,10 @@ pub struct Statuses {
     /// Whether a block is arriving, and since when.
     is_busy: bool,
     busy_since: Time,
-    /// Until when a ward's word shows that the cluster is not idle.
+    /// Until when a peer's word shows that the cluster is not idle.
     roused_until: Time,
+    /// Whether the node has been idle since it last saw a block.
+    has_slept: bool,
     /// The bytes that the node had received when it last looked, and has been pushed since.
     counted_bytes: u64,
 }
@@ -66,7 +68,7 @@ impl Statuses {
         })
     }
 
-    /// Notes the status of a ward, which may have seen the first block after a pause although this node has not.
+    /// Notes the status of a peer, which may have seen the first block after a pause although this node has not.
     pub(super) fn note_status(&mut self, now: Time, status: &Status) {
         if !status.blocks.is_empty() {
             self.roused_until = now + PROMISED_WITHIN;
@@ -121,6 +123,8 @@ impl Statuses {
             false => leaders.clear(),
         }
         let has_stalled = arriving.iter().any(|&slot| has_stalled(slot, &self.latest, &status));
+        self.has_slept |= self.beats > 0 && env.now > self.looked_at + PROMISED_WITHIN;
+        let has_woken = !status.blocks.is_empty() && std::mem::take(&mut self.has_slept);
         (self.latest, self.looked_at) = (status.clone(), env.now);
         let is_beat = env.now + STATUS_PERIOD > self.beat_at;
         if is_beat {
@@ -142,8 +146,11 @@ impl Statuses {
             out.count(Counter::StatusesSent);
         };
         for (nth, partner) in circle.partners().iter().enumerate() {
-            let is_in_turn =
-                traffic >= MUCH_TRAFFIC || (nth + self.beats).is_multiple_of(QUIET_TURNS);
+            // An idle node that has been roused has already lost time.
+            let is_in_turn = has_woken
+                || env.is_idle()
+                || traffic >= MUCH_TRAFFIC
+                || (nth + self.beats).is_multiple_of(QUIET_TURNS);
             let is_echo = leaders.remove(&partner.index);
             if !(has_stalled || is_helped || is_echo || (is_beat && is_in_turn)) {
                 continue;
@@ -160,7 +167,9 @@ impl Statuses {
                 (spare.0 * weight(partner) / weights).div_ceil(Rate::mbit(1).0),
             );
         }
-        leaders.into_iter().for_each(|leader| send(leader, 0, 0));
+        // A member that is nobody's partner has no ward to tell it of the first block after a pause.
+        leaders.extend(circle.others().take_while(|_| has_woken));
+        leaders.into_iter().for_each(|to| send(to, 0, 0));
     }
 }
 

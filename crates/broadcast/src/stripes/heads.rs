@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::env::Env;
-use kestrel_link::peers::Peers;
+use kestrel_link::peers::{Peers, Reach};
 use kestrel_link::policy::UNKNOWN_ROUND_TRIP;
 use kestrel_link::time::ms;
 use kestrel_link::wire::packet::{Body, MAX_DATAGRAM_BYTES, Route};
@@ -26,6 +26,9 @@ const NEAR_PANEL: usize = 16;
 
 /// A choice of heads is charged this delay, divided by their number if their shares are equal.
 const COST_OF_FEW_HEADS: Duration = ms(600);
+
+/// Laps make up for heads that are down as long as those have no more than this share of the duty.
+const BEARABLE_SHARE_DOWN: f64 = 1.0 / 3.0;
 
 /// What the heads of a block must carry.
 #[derive(Clone, Copy)]
@@ -49,6 +52,8 @@ pub struct Heads {
     round_trip: Duration,
     twice: bool,
     panel: Vec<ValidatorIndex>,
+    /// The heads whose part of a lap the leader sends to everyone itself.
+    replaced: Vec<ValidatorIndex>,
 }
 
 impl Heads {
@@ -64,6 +69,7 @@ impl Heads {
             twice: true,
             round_trip: UNKNOWN_ROUND_TRIP,
             panel: Vec::new(),
+            replaced: Vec::new(),
         }
     }
 
@@ -71,9 +77,7 @@ impl Heads {
     pub fn choose(&mut self, env: &Env, peers: &Peers, carried: impl Fn(usize) -> f64, load: Load) {
         let usable = self.layout.everyone().iter().zip(0..).filter_map(|(&member, rank)| {
             let (reach, share) = (peers.reach(member), self.layout.share(rank) * carried(rank));
-            // Doing without a head costs little, so it is doubted sooner than a feeder is.
-            let is_up = reach.unanswered <= TRIES / 2;
-            (is_up && share > 0.0 && Some(member) != env.me)
+            (is_up(reach) && share > 0.0 && Some(member) != env.me)
                 .then(|| (reach.round_trip.unwrap_or(UNKNOWN_ROUND_TRIP), member, share))
         });
         self.choose_among(env, usable.collect(), load);
@@ -105,6 +109,22 @@ impl Heads {
                     self.queueing(env, load, self.members[self.near - 1].1).min(1.0),
                 );
         }
+    }
+
+    /// Has the leader stand in for the heads that are down, if the others' budgets cannot make up for them, and its
+    /// link carries that. `copies` is how many whole laps the link carries at once.
+    pub fn replace_the_dead(
+        &mut self,
+        peers: &Peers,
+        has_failed: impl Fn(ValidatorIndex) -> bool,
+        copies: f64,
+    ) {
+        let heads = self.layout.everyone().iter().zip(self.chances(1));
+        let is_down = |head| has_failed(head) || !is_up(peers.reach(head));
+        let (members, down) = (heads.len(), Vec::from_iter(heads.filter(|it| is_down(*it.0))));
+        let share: f64 = down.iter().map(|(_, chance)| chance).sum();
+        let stands_in = share > BEARABLE_SHARE_DOWN && share * members as f64 <= copies;
+        self.replaced = down.iter().filter(|_| stands_in).map(|(head, _)| **head).collect();
     }
 
     /// Chooses the panel among the heads of the `count` shreds of a block's first set, since only a shred can ask for
@@ -156,7 +176,8 @@ impl Heads {
         (shred, lap): (&VerifiedShred, usize),
         mut send: impl FnMut(ValidatorIndex, Body),
     ) {
-        if let Some((head, body)) = self.hand_over(shred, lap) {
+        let is_replaced = |head| lap > 0 && self.replaced.contains(&head);
+        if let Some((head, body)) = self.hand_over(shred, lap).filter(|it| !is_replaced(it.0)) {
             return send(head, body);
         }
         let route = if lap == 0 { Route::FIRST_WAVE } else { Route::LATER_WAVE };
@@ -214,6 +235,11 @@ pub(crate) fn has_time_for_recovery(layout: &Layout, peers: &Peers) -> bool {
     round_trips.sort_unstable();
     let hops = if layout.is_direct() { 2 + 1 + 2 } else { 3 + 1 + 3 };
     round_trips.iter().take(FEWEST_HEADS).all(|&it| it * hops / 2 <= WAVES_END_AFTER)
+}
+
+/// Doing without a head costs little, so it is doubted sooner than a feeder is.
+fn is_up(reach: Reach) -> bool {
+    reach.unanswered <= TRIES / 2
 }
 
 fn running_sums(shares: impl Iterator<Item = (ValidatorIndex, f64)>) -> Vec<(ValidatorIndex, f64)> {

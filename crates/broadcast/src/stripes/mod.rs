@@ -237,11 +237,19 @@ impl Stripes {
         let (stripe, share) = (layout.stripe((slot, number, shred.index())), layout.share(*rank));
         if let Some(errand) = errand.filter(|_| share > 0.0) {
             self.echoed.extend(matches!(errand, Errand::Spread { echo: true, .. }).then_some(slot));
+            // A leader is no head of its own block, so the others divide its share.
+            let leaders = layout.rank(from).map_or(0.0, |it| layout.share(it));
+            let share = share / (1.0 - leaders).max(share);
             self.forwarder.head(env, out, (layout, share), (stripe, errand), shred);
         }
         if let Some(leaves) = leaves.of(stripe).filter(|_| errand != Some(Errand::Lap)) {
             self.forwarder.carry(env, out, layout, (stripe, leaves), shred);
         }
+    }
+
+    /// Whether the shreds that this node has lately handed to `head` have not come back.
+    pub fn has_failed(&self, head: ValidatorIndex) -> bool {
+        self.returns.has_failed(head)
     }
 
     /// When shreds that wait for the link are to go on.

@@ -502,3 +502,37 @@ fn a_start_that_is_behind_the_root_in_one_lane_replaces_that_of_no_other() {
     net.run(10_000);
     assert_eq!(net.nodes[3].protocol.cut(), new);
 }
+
+#[test]
+fn full_blocks_of_every_lane_wait_for_a_late_opening() {
+    let mut net = Net::new(ValidatorFile {
+        schedule: ScheduleKind::Consensus,
+        lanes: Lanes::new(8).unwrap(),
+        max_block_bytes: 1_000_000,
+        slots_per_leader: 1,
+        ..three_lanes(9)
+    });
+    net.run(2000);
+    let open_all = |net: &mut Net, node| {
+        for lane in 0..8 {
+            net.with(node, |it, now| it.open_slot(now, Slot(lane as u64), key(lane).public()))
+                .unwrap();
+        }
+    };
+    for node in 0..8 {
+        open_all(&mut net, node);
+        net.with(node, |it, now| {
+            let place = Slot(node as u64);
+            it.allow_signing_from(Slot(0));
+            it.begin_block(now, place, None).unwrap();
+            it.append_block(now, place, bytes(1_000_000, place.0).into()).unwrap();
+            it.finish_block(now, place).unwrap();
+        });
+    }
+    net.run(400);
+    net.nodes[8].linked = false;
+    open_all(&mut net, 8);
+    net.run(100);
+    let events = net.nodes[8].events.iter();
+    assert_eq!(events.filter(|(_, it)| matches!(it, Event::Complete { .. })).count(), 8);
+}

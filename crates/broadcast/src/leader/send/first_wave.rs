@@ -216,6 +216,13 @@ impl FirstWave {
         self.direct_rate = links.fastest(env, self.slot, bytes).times(USABLE_SHARE * part);
     }
 
+    /// How long a block of this many `bytes` takes to leave, at the present pace and on the link that this node declares.
+    pub(in crate::leader) fn time_for(&self, env: &Env, bytes: usize) -> Duration {
+        let shreds =
+            bytes * self.wave.routes.shreds_per_set() / env.cluster.settings().coding.set_bytes();
+        self.wave.time_per_shred.max(env.link_rate.time_for(MAX_DATAGRAM_BYTES)) * shreds as u32
+    }
+
     /// Queues newly signed sets that go straight to every member.
     pub(in crate::leader) fn push_direct(
         &mut self,

@@ -13,6 +13,7 @@ use kestrel_link::io::env::Env;
 use kestrel_link::io::outputs::{Outputs, Priority};
 use kestrel_link::rate_limiter::RateLimiter;
 use kestrel_link::time::Time;
+use kestrel_link::wire::packet::MAX_DATAGRAM_BYTES;
 use kestrel_link::wire::relay_map::RelayMapId;
 use kestrel_shred::{Shape, Slot};
 
@@ -97,6 +98,14 @@ impl Laps {
             return None;
         } else if env.now >= self.review_at {
             self.review(env, out, &mut first_wave.sets);
+            if let Some(plan) = first_wave.striped_plan().filter(|_| self.has_queued()) {
+                let copy = out.link_rate(env).time_for(MAX_DATAGRAM_BYTES);
+                plan.heads.replace_the_dead(
+                    &out.peers,
+                    |head| maps.stripes.has_failed(head),
+                    time_per_shred.div_duration_f64(copy),
+                );
+            }
             if env.now >= self.first_wave_ended && self.is_confirmed(&first_wave.sets) {
                 return None;
             }
@@ -119,7 +128,11 @@ impl Laps {
 
     /// Whether shreds are queued, and not just because the echo is silent.
     pub(in crate::leader) fn is_urgent(&self) -> bool {
-        self.echo.is_heard() && self.queues.iter().any(|it| !it.is_empty())
+        self.echo.is_heard() && self.has_queued()
+    }
+
+    fn has_queued(&self) -> bool {
+        self.queues.iter().any(|it| !it.is_empty())
     }
 
     /// Whether the echo has shown the first wave to be short of any set.
@@ -169,7 +182,7 @@ impl Laps {
                 self.queues[lap].push_back(Run { number, indices });
             }
         }
-        if self.queues.iter().any(|it| !it.is_empty()) {
+        if self.has_queued() {
             self.is_up = (0..epoch.members().len()).map(|rank| observe(rank).is_up).collect();
         }
     }

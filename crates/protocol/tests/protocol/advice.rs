@@ -1,0 +1,67 @@
+//! What a client is told of the capacity and of overload, and what becomes of a block that cannot fit (O1, O2, O4).
+
+use kestrel_protocol::{Event, PublishError, ValidatorFile};
+use kestrel_shred::{Lanes, Slot};
+
+use crate::net::{Net, bytes, key, with_links};
+use crate::traffic::shred_in;
+
+fn bytes_per_slot(net: &mut Net, node: usize) -> usize {
+    net.with(node, |it, now| it.capacity_bytes_per_second(now)) as usize * 2 / 5
+}
+
+#[test]
+fn lanes_that_keep_well_within_what_they_are_told_are_on_time() {
+    let (lanes, leaders) = (Lanes::new(4).unwrap(), Vec::new());
+    let mut net =
+        Net::new(ValidatorFile { lanes, slots_per_leader: 0, leaders, ..with_links(4, 50) });
+    let blocks = Vec::from_iter((0..40).map(|place| {
+        let len = bytes_per_slot(&mut net, place as usize % 4) * 3 / 5;
+        net.publish(place, None, &bytes(len, place))
+    }));
+    net.run(1400);
+    for block in blocks {
+        assert!(net.nodes.iter().all(|node| node.completed(block) == Some(false)), "{block:?}");
+    }
+}
+
+#[test]
+fn a_block_that_the_declared_links_cannot_carry_in_time_is_refused_unsent() {
+    for others_mbit in [20, 1000] {
+        let mut file = with_links(4, others_mbit);
+        file.validators[0].link_mbit = 20;
+        let mut net = Net::new(file);
+        assert!(bytes_per_slot(&mut net, 0) < 1_000_000);
+        net.record();
+        net.publish(0, None, &bytes(8_000_000, 0));
+        net.run(3500);
+        let refusal =
+            |it: &Event| matches!(it, Event::PublishFailed(Slot(0), PublishError::OverCapacity(_)));
+        assert!(net.nodes[0].when(refusal).is_some());
+        assert!(net.recorded().iter().all(|it| shred_in(&it.body).is_none()));
+
+        let slow = net.publish(10, None, &bytes(2_000_000, 1));
+        net.run(3000);
+        assert!(net.nodes[0].saw(&Event::Sent(slow)));
+    }
+}
+
+#[test]
+fn a_node_that_the_waves_fail_says_so_however_short_the_slots_and_many_the_lanes() {
+    for (slot_ms, lanes) in [(50, 1), (200, 8), (400, 8)] {
+        let leaders = (0..8).map(|node| key(node).public()).collect();
+        let lanes = Lanes::new(lanes).unwrap();
+        let mut file = ValidatorFile { slot_ms, lanes, leaders, ..with_links(9, 1000) };
+        file.protocol.repair = false;
+        let mut net = Net::new(file);
+        net.meddler = Box::new(|_, to, body| {
+            (to != 8 || shred_in(&body).is_none_or(|(_, it)| it.index < 4)).then_some(body)
+        });
+        let places = 6000 / u64::from(slot_ms) * lanes.count() as u64;
+        for place in 0..places {
+            net.publish(place, None, &bytes(20_000, place));
+            let said = [7, 8].map(|node| net.with(node, |it, now| it.is_overloaded(now)));
+            assert!(place < places * 2 / 3 || said == [false, true], "{slot_ms} ms, place {place}");
+        }
+    }
+}
