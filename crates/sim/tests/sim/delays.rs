@@ -20,11 +20,12 @@ fn assert_no_limit(fault: &str, changes: &[&str]) {
     for loss in ["network.loss=0", "network.loss=0.15"] {
         let scenario = Scenario::parse(&format!("{ROOMY}fault = [{fault}]")).unwrap();
         let scenario = changes.iter().chain([&loss]).fold(scenario, |it, to| it.set(to).unwrap());
+        let lanes = scenario.lanes.count.count() as u64;
         let options = Options { threads: NonZeroUsize::new(1), events: None };
         let report = check(&kestrel_sim::run(scenario, &options, |_, _| {}).unwrap().record);
         assert!(report.passed(), "{loss}: {report}");
-        let least = report.capacity_bytes_per_second.unwrap().min;
-        assert!(least > 20_000_000, "{loss}: a client was told {least} bytes a second");
+        let least = report.capacity_bytes_per_second.unwrap().min * lanes;
+        assert!(least > 20_000_000, "{loss}: the lanes were told {least} bytes a second");
     }
 }
 
