@@ -37,6 +37,7 @@ of the limit while sets fall short. The table above is from before these changes
 
 The released rule held on 13. Most of these differences are within chance, and the final code holds on 8 of the test's 10 seeds.
 Having repair yield to a harmless delay gave 3 of 10. Keeping a limit from rising while sets fall short made a mended node catch up too slowly.
+So did having repair yield for 3 s after a shortfall (10.8 s, where 10 are allowed), and it now yields for 1 s.
 
 With four times the load that 30 nodes carry, four seeds delivered 78 to 97% of the capacity, where the released rule delivered 89 to 103%. The cause of that cost is not known.
 

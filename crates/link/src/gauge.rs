@@ -175,7 +175,7 @@ impl Gauge {
     pub fn for_repair(&self, now: Time, most: Rate) -> Rate {
         let live = self.live.filter(|it| now < it.at + FULL_FOR).map_or(Rate(0), |it| it.rate);
         // Waves that fall short need more than they are seen to take.
-        let left = |limit| match self.is_full(now) && self.has_fallen_short(now, FULL_FOR) {
+        let left = |limit| match self.is_full(now) && self.has_fallen_short(now, 2 * DRAIN_TIME) {
             true => left_beside(limit, limit),
             false => left_beside(limit, live.times(1.0 / USABLE_SHARE)),
         };
