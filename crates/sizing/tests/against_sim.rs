@@ -250,6 +250,17 @@ fn it_predicts_the_traffic_from_the_busiest_node() {
     assert!((0.95..1.15).contains(&(measured / predicted)), "{measured}, {predicted}");
 }
 
+// Bug 716.
+#[test]
+#[should_panic(expected = "the planner understates")]
+fn it_predicts_the_traffic_of_a_leader_that_sends_in_one_hop() {
+    let case = Case::new("validators.stake = 'equal'", CALM).set("validators.count=8");
+    let case = case.set("protocol.direct=true").set("blocks.size=40kB");
+    let block_mbit = 40_000.0 * 8.0 / 0.4 / 1e6;
+    let predicted = case.plan().traffic.validators[0].peak_out_mbit / block_mbit;
+    assert!(predicted >= 7.0, "the planner understates seven copies as {predicted}");
+}
+
 #[test]
 fn it_flags_links_that_cannot_carry_the_blocks() {
     let case = |mbit| Case::new(&format!("network.link_mbit = {mbit}"), PROMISE);

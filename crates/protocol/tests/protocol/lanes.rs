@@ -9,6 +9,7 @@ use kestrel_protocol::{
 use kestrel_shred::{BlockRef, Lane, Lanes, Slot};
 
 use crate::net::{Disk, Net, bytes, ending, file, id_of, key, seed, validator};
+use crate::traffic::is_push;
 
 type Cut = [Option<BlockRef>; 3];
 
@@ -535,4 +536,30 @@ fn full_blocks_of_every_lane_wait_for_a_late_opening() {
     net.run(100);
     let events = net.nodes[8].events.iter();
     assert_eq!(events.filter(|(_, it)| matches!(it, Event::Complete { .. })).count(), 8);
+}
+
+/// Has `leader` publish a block in `place`, which it has opened.
+fn lead(net: &mut Net, leader: usize, place: u64, len: usize) {
+    net.with(leader, |it, now| {
+        it.begin_block(now, Slot(place), None).unwrap();
+        it.append_block(now, Slot(place), bytes(len, place).into()).unwrap();
+        it.finish_block(now, Slot(place)).unwrap();
+    });
+}
+
+// Bug 842.
+#[test]
+#[should_panic(expected = "needless shreds")]
+fn a_node_is_not_pushed_what_waits_for_the_opening_of_its_lane() {
+    let mut net = by_consensus();
+    net.run(2000);
+    open(&mut net, 1, 1);
+    for node in 0..3 {
+        net.with(node, |it, now| it.open_slot(now, Slot(0), key(0).public())).unwrap();
+    }
+    net.record();
+    lead(&mut net, 0, 0, 250_000);
+    net.run(800);
+    let pushed = net.recorded().iter().filter(|it| it.to == 3 && is_push(&it.body)).count();
+    assert!(pushed == 0, "{pushed} needless shreds");
 }

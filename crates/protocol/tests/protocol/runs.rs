@@ -61,6 +61,16 @@ fn a_streamed_block_travels_in_runs_and_ends_no_later_for_that() {
     }
 }
 
+// Bug 751.
+#[test]
+#[should_panic(expected = "mean runs of")]
+fn the_runs_of_a_streamed_block_are_a_fifth_longer_than_by_chance() {
+    for sets in [62, 30] {
+        let (single, run) = (streamed(1, sets).0, streamed(16, sets).0);
+        assert!(run > 1.2 * single, "mean runs of {single} and {run}");
+    }
+}
+
 #[test]
 fn sets_are_held_back_only_briefly_when_the_client_stalls() {
     let mut net = Net::new(ValidatorFile { slot_ms: 5000, ..relayed(10_000) });

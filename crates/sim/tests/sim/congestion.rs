@@ -157,3 +157,18 @@ fn a_node_that_catches_up_near_the_limit_makes_no_block_late() {
         assert!(is_on_time_once_settled(&report), "a block was late on seed {seed}:\n{report}");
     }
 }
+
+// Bugs 742 and 750.
+#[test]
+#[should_panic(expected = "a block was late")]
+fn blocks_are_on_time_behind_policers_that_nobody_declared() {
+    let scenario = "
+        slots = 20
+        settle_s = 4
+        validators.count = 4
+        blocks = { size = '1MB', feed = 'burst' }
+        network = { latency = '10ms', link_mbit = 200, queue_ms = 2, declared_link_mbit = 10000 }
+    ";
+    let report = check(&run(scenario, &[]));
+    assert!(is_on_time_once_settled(&report), "a block was late:\n{report}");
+}

@@ -51,7 +51,8 @@ fn share_delivered(record: &Record, within: Micros) -> f64 {
         RecordEvent::Capacity { bytes_per_second } => Some(bytes_per_second as f64),
         _ => None,
     }));
-    let capacity = told.iter().sum::<f64>() / told.len() as f64;
+    let lanes = record.script.lanes().count() as f64;
+    let capacity = lanes * told.iter().sum::<f64>() / told.len() as f64;
     assert!(capacity > 20e6, "leaders were told {capacity} bytes a second");
     copies(record, SETTLED, within).1 as f64 / 3.0 * 8e6 / 5.0 / capacity
 }
