@@ -25,6 +25,11 @@ const REBUILD_ROUNDS: usize = 3;
 /// Beyond this loss a partner's first push falls short, so that a round of pushes takes several round trips.
 const MOST_LOSS_FOR_ONE_PUSH: f64 = 0.25;
 
+/// From there on the second runs short, and the model counts shreds and not time. Who is how far from whom then differs
+/// from block to block as much as if the loss did, with a standard deviation of this share of the excess. It is fitted
+/// to the simulator.
+const SPREAD_OF_EXCESS_LOSS: f64 = 0.1;
+
 /// A block is late if more than one in this many of the live nodes are late.
 const NODES_FOR_ONE_LATE: usize = 100;
 
@@ -336,6 +341,24 @@ fn chance_of_being_stranded(sample: &Sample) -> f64 {
 
 /// What becomes of the sample's block, if `waves` deliver it over hops that each lose `loss`.
 pub(crate) fn outcome(cluster: &Cluster, sample: &Sample, loss: f64, waves: Waves) -> Outcome {
+    let spread = SPREAD_OF_EXCESS_LOSS * (loss - MOST_LOSS_FOR_ONE_PUSH);
+    if spread <= 0.0 || waves == Waves::First || !has_partners(cluster) {
+        return counted_outcome(cluster, sample, loss, waves);
+    }
+    let values = || normal_values().filter(|(it, _)| it.fract() == 0.0 && it.abs() <= 4.0);
+    let total: f64 = values().map(|(_, weight)| weight).sum();
+    let mut sums = [0.0; 3];
+    for (luck, weight) in values() {
+        let it = counted_outcome(cluster, sample, (loss + luck * spread).min(0.99), waves);
+        let chances = [it.short_share, it.any_short, it.late];
+        sums.iter_mut().zip(chances).for_each(|(sum, chance)| *sum += weight * chance);
+    }
+    let [short_share, any_short, late] = sums.map(|sum| sum / total);
+    Outcome { short_share, any_short, late }
+}
+
+/// The same, if every round of pushes takes its usual time.
+fn counted_outcome(cluster: &Cluster, sample: &Sample, loss: f64, waves: Waves) -> Outcome {
     let (forecast, nodes) = (&sample.forecast, sample.receivers());
     if !traffic::fits_common_link(cluster, forecast) {
         return Outcome { short_share: 1.0, any_short: 1.0, late: 1.0 };

@@ -83,10 +83,14 @@ impl Case {
     /// The share of eight simulated blocks of honest leaders that `fail`. Each run has at most two blocks
     /// that count, so that withholders are not demoted.
     fn failures(&self, fail: fn(&BlockReport) -> bool) -> f64 {
+        self.failures_of(8, fail)
+    }
+
+    fn failures_of(&self, count: usize, fail: fn(&BlockReport) -> bool) -> f64 {
         let short = self.set(&format!("slots={}", FIRST_MEASURED_SLOT + 2));
         let blocks = (0..).flat_map(|seed| short.set(&format!("seed={seed}")).simulate().per_block);
         let blocks = blocks.filter(|block| block.slot.0 >= FIRST_MEASURED_SLOT && block.pairs > 0);
-        let failures = Vec::from_iter(blocks.take(8).map(|block| f64::from(fail(&block))));
+        let failures = Vec::from_iter(blocks.take(count).map(|block| f64::from(fail(&block))));
         failures.iter().sum::<f64>() / failures.len() as f64
     }
 }
@@ -123,8 +127,27 @@ fn percent(step: u32) -> f64 {
 #[test]
 fn it_finds_the_loss_at_which_blocks_become_late() {
     let case = |step| Case::new(TREE_SHAPES[0], Conditions { loss: percent(step), ..CALM });
-    let width = agree_on_the_cliff((30..70).step_by(2), 0, LATE, case);
-    assert!(width <= 12, "the cliff is {width} wide");
+    agree_on_the_cliff((30..74).step_by(2), 0, LATE, case);
+}
+
+/// The simulated cliff is not steep, so the planner must follow its slope: within twelve points, from a chance that
+/// a few dozen blocks just show to one at which most are late.
+// Bug 716.
+#[test]
+fn its_chance_of_a_late_block_follows_the_simulator_down_the_cliff() {
+    const BLOCKS: usize = 24;
+    let chances = [48, 50, 52, 56, 60].map(|step| {
+        let case = Case::new(TREE_SHAPES[0], Conditions { loss: percent(step), ..CALM });
+        let (chance, seen) = (case.plan().steady.late_chance, case.failures_of(BLOCKS, is_late));
+        let deviation = (chance * (1.0 - chance) / BLOCKS as f64).sqrt();
+        // It may err on the safe side by a little more.
+        assert!(
+            (-4.0..=3.0).contains(&((seen - chance) / deviation)),
+            "{seen} for {chance} at {step}"
+        );
+        chance
+    });
+    assert!(chances[0] < 0.01 && chances[4] > 0.7, "the cliff is too wide: {chances:?}");
 }
 
 /// Withholders may or may not take over a zone, so with zones only the safe figure can be checked.

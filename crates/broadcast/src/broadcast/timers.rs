@@ -132,13 +132,7 @@ impl Broadcast {
             Timer::Circle => self.partners.circle.tick(env, out),
             Timer::Statuses => {
                 let Partners { statuses, circle, .. } = &mut self.partners;
-                statuses.tick(
-                    env,
-                    out,
-                    circle,
-                    &self.ingest.assembly,
-                    (&self.relay, &mut self.relay_maps),
-                );
+                statuses.tick(env, out, circle, &self.ingest, (&self.relay, &mut self.relay_maps));
             }
             Timer::Pushes => self.partners.pushes.tick(env, out, &self.partners.circle),
             Timer::Ingest => self.ingest.tick(env, out),

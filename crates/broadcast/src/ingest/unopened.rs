@@ -94,6 +94,16 @@ impl Unopened {
         self.feed_dropped_at.get(&slot).copied()
     }
 
+    /// The slots before `end` for which packets wait, the latest first.
+    pub(crate) fn slots_before(&self, end: Slot) -> impl Iterator<Item = Slot> {
+        let before = |&slot: &Slot| {
+            let (&(earlier, ..), _) =
+                self.packets.range(..of_slots(slot..=slot).start()).next_back()?;
+            Some(earlier)
+        };
+        std::iter::successors(before(&end), before)
+    }
+
     /// Takes out the packets of the slots that `picked` picks among `slots`, in the order in which to handle them.
     pub(crate) fn release(
         &mut self,

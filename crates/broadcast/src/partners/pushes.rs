@@ -279,6 +279,7 @@ impl Pushes {
             ward.rounds.add(&mut out.rng, *leader, place);
         }
         ward.pushes.retain(|_, push| push.owed > 0);
+        ward.drop_ended_rounds();
     }
 
     /// Sends what the links have room for, one shred to each ward in turn.

@@ -19,6 +19,7 @@ use kestrel_shred::Slot;
 
 use super::circle::{Circle, Partner};
 use super::{echo, next_beat};
+use crate::ingest::Ingest;
 use crate::ingest::assembly::{Assembly, SetState, Stage};
 use crate::policy::{
     PARTNERS, PROMISED_WITHIN, QUIET_PERIOD, READING_RATE, SEND_BY, STATUS_PERIOD,
@@ -35,6 +36,8 @@ pub(super) const LONGEST_PAUSE: Duration = QUIET_PERIOD.saturating_mul(QUIET_TUR
 const MUCH_TRAFFIC: Rate = Rate::mbit(50);
 /// A block that is whole is echoed this often, since the leader takes silence for a shortfall.
 const LAST_ECHOES: u32 = 2;
+/// Any member can make packets wait for a slot, so a status names only the latest of those. They take a fifth of it.
+const MOST_UNOPENED: usize = 64;
 
 #[derive(Default)]
 pub struct Statuses {
@@ -92,10 +95,10 @@ impl Statuses {
         env: &Env,
         out: &mut Outputs,
         circle: &Circle,
-        assembly: &Assembly,
+        ingest: &Ingest,
         (relay, maps): (&Relay, &mut RelayMaps),
     ) {
-        let mut status = status(env, assembly);
+        let (assembly, mut status) = (&ingest.assembly, status(env, ingest));
         let read_until = env.now.min(env.unread_since);
         status.stamp = self.latest.stamp.map(|it| it + 1).max(Some(read_until.0));
         let echo_period =
@@ -205,7 +208,7 @@ fn leader_to_echo(
 }
 
 /// What this node lacks of the live slots.
-fn status(env: &Env, assembly: &Assembly) -> Status {
+fn status(env: &Env, Ingest { assembly, unopened, .. }: &Ingest) -> Status {
     let schedule = env.schedule();
     let mut blocks = Vec::new();
     for (slot, has_every_set) in assembly
@@ -221,9 +224,13 @@ fn status(env: &Env, assembly: &Assembly) -> Status {
     }
     // Shreds that wait for their slot to be opened are not lacking.
     let running = schedule.running(env.now);
-    let unopened = Some(running.map_or(Slot(0), Slot::next)).filter(|&it| env.awaits_opening(it));
-    let until = unopened.unwrap_or_else(|| schedule.upcoming(env.now, PROMISED_WITHIN).end);
+    let next = Some(running.map_or(Slot(0), Slot::next)).filter(|&it| env.awaits_opening(it));
+    let until = next.unwrap_or_else(|| schedule.upcoming(env.now, PROMISED_WITHIN).end);
     let mut status = Status { until, blocks, ..Status::default() };
+    let waiting = unopened.slots_before(until).take(MOST_UNOPENED);
+    for slot in waiting.filter(|&it| env.now < schedule.end(it) + SEND_BY) {
+        status.add_unopened(slot);
+    }
     status.fit_around(running.unwrap_or_default());
     status
 }

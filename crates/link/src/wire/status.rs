@@ -30,7 +30,7 @@ enum Kind {
     Done,
     /// An unfinished block that lacks its set 0.
     Begun,
-    /// Any other unfinished block.
+    /// Any other unfinished block, or one that is unopened if its first lacking set is given as 0.
     Advanced,
 }
 
@@ -81,6 +81,8 @@ impl Need {
 pub enum BlockStatus {
     /// The node wants nothing more of these slots.
     Done(Range<Slot>),
+    /// Shreds wait for this slot to be opened, so the node cannot tell what it lacks.
+    Unopened(Slot),
     /// The node is collecting a block.
     Open {
         /// The block's slot.
@@ -117,7 +119,7 @@ impl BlockStatus {
     fn slots(&self) -> Range<Slot> {
         match self {
             Self::Done(slots) => slots.clone(),
-            Self::Open { slot, .. } => *slot..slot.next(),
+            Self::Unopened(slot) | Self::Open { slot, .. } => *slot..slot.next(),
         }
     }
 
@@ -127,8 +129,13 @@ impl BlockStatus {
         if slots.start > after {
             Kind::Unseen.put(out, slots.start.0 - after.0);
         }
-        let &Self::Open { first, ref sets, .. } = self else {
-            return Kind::Done.put(out, slots.end.0 - slots.start.0);
+        let (first, sets) = match self {
+            Self::Done(_) => return Kind::Done.put(out, slots.end.0 - slots.start.0),
+            Self::Unopened(_) => {
+                Kind::Advanced.put(out, 0);
+                return put_number(out, 0);
+            }
+            Self::Open { first, sets, .. } => (*first, sets),
         };
         if first == 0 {
             Kind::Begun.put(out, sets.len() as u64);
@@ -162,6 +169,7 @@ impl Status {
                 let offset = usize::from(number - first);
                 (offset < self.most_sets()).then(|| *sets.get(offset).unwrap_or(&Need::EVERYTHING))
             }
+            Some(BlockStatus::Unopened(_)) => None,
             Some(_) => Some(Need::NOTHING),
         }
     }
@@ -170,6 +178,14 @@ impl Status {
     pub fn entry(&self, slot: Slot) -> Option<&BlockStatus> {
         let at = self.blocks.partition_point(|it| it.slots().end <= slot);
         self.blocks.get(at).filter(|it| it.slots().contains(&slot))
+    }
+
+    /// Makes it say nothing of `slot`, unless the node has seen some of it.
+    pub fn add_unopened(&mut self, slot: Slot) {
+        if self.entry(slot).is_none() {
+            let at = self.blocks.partition_point(|it| it.slots().end <= slot);
+            self.blocks.insert(at, BlockStatus::Unopened(slot));
+        }
     }
 
     fn most_sets(&self) -> usize {
@@ -253,7 +269,10 @@ impl Status {
                 Kind::Begun | Kind::Advanced => {
                     let first = if matches!(kind, Kind::Begun) { 0 } else { number(rest)? };
                     let sets = (0..count).map(|_| Need::read(rest)).collect::<Option<_>>()?;
-                    blocks.push(BlockStatus::Open { slot, first, sets });
+                    blocks.push(match (kind, first, count) {
+                        (Kind::Advanced, 0, 0) => BlockStatus::Unopened(slot),
+                        _ => BlockStatus::Open { slot, first, sets },
+                    });
                 }
             }
             slot = end;

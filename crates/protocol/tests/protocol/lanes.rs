@@ -3,13 +3,13 @@
 use std::collections::BTreeSet;
 
 use kestrel_protocol::{
-    BadCluster, Body, Cluster, EpochSpec, Event, NotReady, OpenError, PublishError, RootError,
-    RootStatus, Route, ScheduleKind, ValidatorFile, Write, WriteFailed,
+    BadCluster, Body, Cluster, Counter, EpochSpec, Event, NotReady, OpenError, PublishError,
+    RootError, RootStatus, Route, ScheduleKind, ValidatorFile, Write, WriteFailed,
 };
 use kestrel_shred::{BlockRef, Lane, Lanes, Slot};
 
 use crate::net::{Disk, Net, bytes, ending, file, id_of, key, seed, validator};
-use crate::traffic::is_push;
+use crate::traffic::{is_push, shred_in};
 
 type Cut = [Option<BlockRef>; 3];
 
@@ -549,7 +549,6 @@ fn lead(net: &mut Net, leader: usize, place: u64, len: usize) {
 
 // Bug 842.
 #[test]
-#[should_panic(expected = "needless shreds")]
 fn a_node_is_not_pushed_what_waits_for_the_opening_of_its_lane() {
     let mut net = by_consensus();
     net.run(2000);
@@ -562,4 +561,42 @@ fn a_node_is_not_pushed_what_waits_for_the_opening_of_its_lane() {
     net.run(800);
     let pushed = net.recorded().iter().filter(|it| it.to == 3 && is_push(&it.body)).count();
     assert!(pushed == 0, "{pushed} needless shreds");
+}
+
+#[test]
+fn a_node_is_pushed_what_it_turns_out_to_lack_when_its_lane_is_opened() {
+    let mut net = by_consensus();
+    net.run(2000);
+    open(&mut net, 1, 1);
+    for node in 0..3 {
+        net.with(node, |it, now| it.open_slot(now, Slot(0), key(0).public())).unwrap();
+    }
+    net.meddler = Box::new(|_, to, body| {
+        let is_lost = !is_push(&body) && shred_in(&body).is_some_and(|(_, it)| it.index > 20);
+        (to != 3 || !is_lost).then_some(body)
+    });
+    lead(&mut net, 0, 0, 250_000);
+    net.run(400);
+    open(&mut net, 0, 0);
+    net.run(400);
+    assert!(net.nodes[3].when(|it| matches!(it, Event::Complete { .. })).is_some());
+}
+
+// Bug 846.
+#[test]
+fn an_awaited_block_of_a_lane_that_lags_is_left_to_its_wave() {
+    let mut net = by_consensus();
+    for lane in [1, 2] {
+        open(&mut net, 30 + lane as u64, lane);
+        lead(&mut net, lane, 30 + lane as u64, 3000);
+    }
+    net.run(8000);
+    open(&mut net, 0, 0);
+    let block = id_of(&net.shred(0, None, &bytes(250_000, 0)));
+    let asked = net.nodes[3].count(Counter::RepairRequests);
+    net.with(3, |it, now| it.await_block(now, block));
+    lead(&mut net, 0, 0, 250_000);
+    net.run(800);
+    assert_eq!(net.nodes[3].completed(block), Some(false));
+    assert_eq!(net.nodes[3].count(Counter::RepairRequests), asked);
 }

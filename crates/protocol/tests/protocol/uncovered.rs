@@ -110,9 +110,7 @@ fn a_member_without_stake_is_pushed_the_first_block_after_a_pause() {
     }
 }
 
-// Bug 844.
 #[test]
-#[should_panic(expected = "blind shreds were lost")]
 fn a_tiny_last_set_costs_a_silent_member_none_of_its_blind_pushes() {
     let pushed = |len| {
         let mut net = without_repair(file([1; 30]));
@@ -124,8 +122,5 @@ fn a_tiny_last_set_costs_a_silent_member_none_of_its_blind_pushes() {
     };
     let sets = 4 * Net::of(2).cluster.settings().coding.set_bytes();
     let (even, with_tail) = (pushed(sets - 2000), pushed(sets + 100));
-    assert!(
-        even > 0 && 100 * with_tail >= 97 * even,
-        "blind shreds were lost: {with_tail} against {even}"
-    );
+    assert!(even > 0 && 100 * with_tail >= 97 * even, "{with_tail} against {even}");
 }

@@ -57,9 +57,7 @@ fn blocks_are_on_time_under_a_limit_on_packets_that_nobody_declared() {
     assert_no_collapse(PACKET_LIMIT, "network.packets_per_second=24000");
 }
 
-// Bug 904, at the fourfold load only.
 #[test]
-#[should_panic(expected = "of 2500000 bytes a second")]
 fn an_overloaded_network_delivers_most_of_what_it_carries_and_says_how_much_that_is() {
     // The stream of 10 MB/s needs links of 195 Mbit/s, if those are declared truly.
     for overload in [1.25, 4.0] {
