@@ -109,4 +109,4 @@ and 1,170 at `b31517e2`. Without carriers, 7 blocks of 128 were late at that los
 Beyond a loss of 25%, with relays or lanes, it now counts on one round fewer of pushing and of rebuilding. The highest loss that the test tries and the planner calls safe is then 46%, at which the slowest of 256 blocks took 854 ms.
 I first took the round away in every case. The planner then called a loss of 58% hopeless for one lane without relays, where only a quarter of the blocks were late. No test was changed.
 
-This moves the cliff, and does not model time. Within a few points of it, the chances are probably still too low.
+This moves the cliff, and does not model time. Within a few points of it the chances were still too low, which was [bug 716](bugs/716-the-planner-was-too-hopeful.md).
