@@ -209,6 +209,18 @@ impl Ends {
         self.start.is_some_and(|start| start.parent == Some(block))
     }
 
+    /// Whether `slot` is too early for the chain to tell which of its blocks is final.
+    pub fn starts_after(&self, slot: Slot) -> bool {
+        self.start.and_then(|start| start.parent).is_some_and(|parent| slot <= parent.slot)
+    }
+
+    /// Whether a block that is not on the chain branches off before the root, and so can never be rooted.
+    pub fn rules_out(&self, BlockInfo { block, parent, .. }: BlockInfo) -> bool {
+        parent != self.root
+            && parent.map(|it| it.slot) <= self.root.map(|it| it.slot)
+            && !self.starts_after(block.slot)
+    }
+
     /// Whether the chain may have a block in `slot`.
     pub fn spans(&self, slot: Slot) -> bool {
         self.root.is_some_and(|root| slot <= root.slot)

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kestrel_protocol::{BlockInfo, Write};
+use kestrel_protocol::Write;
 use kestrel_shred::{BlockRef, CodedSet, Set, Slot};
 
 use crate::archive::archiver::Archiver;
@@ -42,6 +42,11 @@ impl Offer {
         self.blocks.is_empty()
     }
 
+    /// Whether another copy holds this block.
+    pub fn has(&self, block: BlockRef) -> bool {
+        self.blocks.contains_key(&block) && !self.dropped.contains(&block)
+    }
+
     /// Notes a record of the frame at `frame` of an object.
     pub fn note(&mut self, object: ObjectId, frame: Position, record: &Record) {
         match *record {
@@ -52,12 +57,17 @@ impl Offer {
                 claims.push((object, Link { info: it.info, frame }));
             }
             Record::Root(block) | Record::Start(block) | Record::Extend(block) => {
-                self.blocks.entry(block).or_default();
-                *self.rooted.entry(block).or_default() |= !matches!(record, Record::Root(_));
+                self.note_root(block, !matches!(record, Record::Root(_)))
             }
             Record::Dropped(_, what) => self.dropped.extend(what.block()),
             _ => {}
         }
+    }
+
+    /// Notes that a block is final.
+    pub fn note_root(&mut self, block: BlockRef, has_begun_chain: bool) {
+        self.blocks.entry(block).or_default();
+        *self.rooted.entry(block).or_default() |= has_begun_chain;
     }
 
     /// Gives the store each block that fits its chain, and of which it has no sound copy.
@@ -65,25 +75,43 @@ impl Offer {
         let archiver = store.archive_to(objects.link.archive.clone(), limit);
         let reader = store.reader();
         self.dropped.extend(reader.dropped_since(Slot(0)).iter().filter_map(|it| it.block()));
+        self.note_ancestors(&reader)?;
         let (writes, roots) = Default::default();
         let mut import = Import { store, reader, archiver, objects, writes, roots, bytes: 0 };
-        self.continue_chains(&mut import)?;
-        self.fill_in(&mut import)?;
-        import.commit()
+        for step in [Self::continue_chains, Self::fill_in, Self::hold_early_blocks] {
+            step(&self, &mut import)?;
+            import.commit()?;
+        }
+        Ok(())
+    }
+
+    /// The ancestors of a root are final too, although the records that said so may be lost.
+    fn note_ancestors(&mut self, reader: &Reader) -> Result<()> {
+        let ends = reader.shared.state.lock().ends.clone();
+        let mut next = self.rooted.keys().next_back().copied();
+        while let Some(block) = next {
+            if !ends[block.slot].spans(block.slot) {
+                let claim = self.blocks[&block].first().map(|it| it.1);
+                let parent = claim.or(reader.link(block)?).and_then(|it| it.info.parent);
+                parent.into_iter().for_each(|it| self.note_root(it, false));
+            }
+            next = self.rooted.range(..block).next_back().map(|(&it, _)| it);
+        }
+        Ok(())
     }
 
     fn continue_chains(&self, import: &mut Import) -> Result<()> {
         let ends = import.reader.shared.state.lock().ends.clone();
         let mut off_chain = BTreeSet::new();
         for (&block, claims) in &self.blocks {
-            let root = ends[block.slot].root;
-            let leaves_chain = |BlockInfo { parent, .. }| {
-                parent != root && parent.map(|it| it.slot) <= root.map(|it| it.slot)
-                    || parent.is_some_and(|it| off_chain.contains(&it))
+            let ends = ends[block.slot];
+            let leaves_chain = |&(_, Link { info, .. }): &(ObjectId, Link)| {
+                ends.rules_out(info) || info.parent.is_some_and(|it| off_chain.contains(&it))
             };
             let is_wanted = match import.reader.link(block)? {
                 Some(held) => !claims.is_empty() && !sources::is_readable(&import.reader, held)?,
-                None if claims.iter().any(|(_, it)| leaves_chain(it.info)) => {
+                None if ends.starts_after(block.slot) => continue,
+                None if claims.iter().any(leaves_chain) => {
                     off_chain.insert(block);
                     continue;
                 }
@@ -92,7 +120,7 @@ impl Offer {
             if is_wanted {
                 import.copy(claims)?;
             }
-            if let Some(&may_start) = self.rooted.get(&block).filter(|_| Some(block) > root) {
+            if let Some(&may_start) = self.rooted.get(&block).filter(|_| Some(block) > ends.root) {
                 import.roots.push(if may_start { Write::Start } else { Write::Root }(vec![block]));
             }
         }
@@ -103,10 +131,27 @@ impl Offer {
     fn fill_in(&self, import: &mut Import) -> Result<()> {
         for lane in import.reader.lanes().iter() {
             let mut next = import.reader.start(lane).and_then(|it| it.parent);
-            while let Some(claims) = next.and_then(|it| self.blocks.get(&it))
-                && import.copy(claims)?
-            {
-                next = claims[0].1.info.parent;
+            while let Some(block) = next {
+                let claims = self.blocks.get(&block).map_or(&[][..], Vec::as_slice);
+                next = match import.reader.link(block)? {
+                    Some(held) => {
+                        import.writes.push(Write::Extend(block));
+                        held.info.parent
+                    }
+                    None if import.copy(claims)? => claims[0].1.info.parent,
+                    None => None,
+                };
+            }
+        }
+        Ok(())
+    }
+
+    /// Copies the final blocks that a gap parts from the start of their chain. A node keeps them until it has filled in that far.
+    fn hold_early_blocks(&self, import: &mut Import) -> Result<()> {
+        let ends = import.reader.shared.state.lock().ends.clone();
+        for &block in self.rooted.keys().filter(|it| ends[it.slot].starts_after(it.slot)) {
+            if import.reader.link(block)?.is_none() {
+                import.copy(&self.blocks[&block])?;
             }
         }
         Ok(())

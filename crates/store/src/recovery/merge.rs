@@ -3,7 +3,7 @@
 //! A record adds to what is known. One that is repeated changes nothing, and none lowers the floor or the term, or
 //! takes back a signed slot.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use kestrel_protocol::Instructions;
@@ -20,7 +20,9 @@ use crate::state::State;
 
 pub struct Merger {
     reader: Reader,
-    /// The latest root of each lane that a gap parts from the chain.
+    /// The roots that a gap parts from their chains, but for those that a child among them stands for.
+    parted: BTreeSet<BlockRef>,
+    /// The latest of them that is held, in each lane.
     stranded: BTreeMap<Lane, Stranded>,
     /// The segment of each epoch whose pages are gone. It is lost unless it is replaced or forgotten later.
     absent_epochs: BTreeMap<Slot, u32>,
@@ -35,7 +37,13 @@ struct Stranded {
 
 impl Merger {
     pub fn new(reader: Reader) -> Self {
-        Self { reader, stranded: BTreeMap::new(), absent_epochs: BTreeMap::new() }
+        let (parted, stranded, absent_epochs) = Default::default();
+        Self { reader, parted, stranded, absent_epochs }
+    }
+
+    /// The blocks that were rooted, and that the chains do not reach.
+    pub fn parted_roots(&self) -> &BTreeSet<BlockRef> {
+        &self.parted
     }
 
     /// The segments that lack an epoch which is still needed.
@@ -57,14 +65,7 @@ impl Merger {
         let state = &mut *shared.state.lock();
         match record {
             Record::Root(block) => _ = self.root(state, block),
-            Record::Extend(first) => {
-                while let Some(parent) = state.ends[first.slot].start.and_then(|it| it.parent)
-                    && parent.slot >= first.slot
-                    && state.forks.contains_key(&parent)
-                {
-                    state.apply(frame, Record::Extend(parent));
-                }
-            }
+            Record::Extend(first) => extend(state, first.slot),
             Record::Fork(ref fork) => {
                 fork.extents.iter().for_each(|pages| _ = state.unclaimed.remove(pages));
                 state.apply(frame, record);
@@ -106,12 +107,6 @@ impl Merger {
         records.into_iter().try_for_each(|record| self.add(record))
     }
 
-    /// Whether a checkpoint would have all that is known.
-    pub fn is_settled(&self) -> bool {
-        let state = self.reader.shared.state.lock();
-        self.stranded.values().all(|it| !state.forks.contains_key(&it.root))
-    }
-
     /// Adds an entry, unless the index has one with its key that says as much.
     pub fn add_entry(&mut self, (key, value): Entry) -> Result<()> {
         match self.reader.shared.entries(key..=key, Want::Last(1))?.pop() {
@@ -142,10 +137,15 @@ impl Merger {
         }
     }
 
-    /// Tries the roots again that a gap had parted from their chains.
-    pub fn join_stranded(&mut self) -> Result<()> {
-        let roots = Vec::from_iter(self.stranded.values().map(|it| Record::Root(it.root)));
-        roots.into_iter().try_for_each(|root| self.add(root))
+    /// Roots every held block that is known to be final, and that no gap parts from its chain any longer.
+    pub fn join_chains(&mut self) {
+        let shared = self.reader.shared.clone();
+        let state = &mut *shared.state.lock();
+        self.stranded.clear();
+        std::mem::take(&mut self.parted).into_iter().for_each(|it| _ = self.root(state, it));
+        if !state.lost.is_empty() {
+            state.ends.lanes().iter().for_each(|lane| extend(state, Slot(lane.0.into())));
+        }
     }
 
     fn epoch(&mut self, state: &mut State, frame: Position, epoch: StoredEpoch) {
@@ -181,6 +181,11 @@ impl Merger {
                 true
             }
             Err(earliest) => {
+                if state.ends[lane].root.is_none_or(|root| root.slot < block.slot) {
+                    let parent = state.forks.get(&block).and_then(|it| it.link.info.parent);
+                    parent.iter().for_each(|it| _ = self.parted.remove(it));
+                    self.parted.insert(block);
+                }
                 let earliest = earliest.filter(|_| known.is_none_or(|it| it.root <= block));
                 self.stranded
                     .extend(earliest.map(|earliest| (lane, Stranded { root: block, earliest })));
@@ -212,6 +217,16 @@ impl Merger {
         }
         self.stranded.entry(lane).and_modify(|row| row.earliest = row.root);
         Ok(())
+    }
+}
+
+/// Begins the chain of this slot's lane with its held ancestors, back to that slot.
+fn extend(state: &mut State, first: Slot) {
+    while let Some(parent) = state.ends[first].start.and_then(|it| it.parent)
+        && parent.slot >= first
+        && state.forks.contains_key(&parent)
+    {
+        state.apply(Position::default(), Record::Extend(parent));
     }
 }
 

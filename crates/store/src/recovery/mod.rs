@@ -23,6 +23,7 @@ use kestrel_shred::{BlockRef, ClusterId};
 
 use crate::archive::identity::ArchiveId;
 use crate::error::Result;
+use crate::format::checkpoint::Checkpoint;
 use crate::format::folder::{Folder, INDEX, Lock, Name, SEGMENTS};
 use crate::format::frame::Cursor;
 use crate::format::head::Head;
@@ -112,16 +113,17 @@ impl Recovery {
 
     /// Whether the disk has room to repeat the checkpoint and the index in the log, and to write both anew.
     pub fn has_room(&self) -> Result<bool> {
-        self.try_room()
+        self.try_room((0, 0))
             .map(|()| true)
             .or_else(|it| if it.is_full_disk() { Ok(false) } else { Err(it) })
     }
 
-    fn try_room(&self) -> Result<()> {
+    fn try_room(&self, (to_complete, growth): (u64, u64)) -> Result<()> {
         let folder = &self.stock.folder;
         let names = folder.numbers(INDEX)?.into_iter().map(Name::Run).chain([Name::Checkpoint]);
         let sizes = names.flat_map(|name| folder.with(name, Access::Read, |file| file.size()));
         let needed = (3 * sizes.sum::<u64>() + (1 << 18)).next_multiple_of(1 << 18);
+        let needed = to_complete.max(growth + needed);
         let trial =
             folder.with(Name::NewCheckpoint, Access::Write, |file| file.allocate(0..needed));
         folder.remove(Name::NewCheckpoint)?;
@@ -130,26 +132,31 @@ impl Recovery {
 
     /// Rebuilds the folder, and drops its digest of the validator file. `progress` is told how many segments have been
     /// read, and how many there are.
-    pub fn run(self, progress: impl FnMut(usize, usize)) -> Result<RecoveryReport> {
+    pub fn run(self, mut progress: impl FnMut(usize, usize)) -> Result<RecoveryReport> {
         let (plan, folder) = (self.stock.plan()?, self.stock.folder.clone());
         // A node that starts can empty its disk into the archive, which a recovery that fails halfway would prevent.
         if self.stock.objects.is_some()
-            && let Err(error) = self.try_room()
+            && let Err(error) = self.try_room(self.stock.bytes_to_complete(&plan)?)
             && error.is_full_disk()
             && Reader::open_on(folder.disk.clone(), &folder.path).is_ok()
         {
             return Err(error);
         }
         let Self { stock, lock, adopts, local_limit } = self;
-        let head = Head { synced: plan.confirmed, checkpointed: 0, is_recovering: true };
-        let state = State::at(plan.base.clone(), folder.identity.lanes);
-        let shared = Shared::new(folder, state, Head { checkpointed: plan.base.segment, ..head });
-        let keeper = Keeper::new(shared.clone(), plan.end - 1, lock);
-        let spared = plan.salvage.files.clone();
-        let mut work = Rebuild { stock, reader: Reader::new(shared), keeper, spared };
-        work.prepare(&plan, head)?;
-        let (end, offer) = work.rebuild(plan, adopts, progress)?;
-        work.finish(end)?;
+        let skipped = stock.skipped_by(&plan);
+        let mut work = Rebuild::new(stock, lock, &plan, adopts);
+        let mut offer = work.run(plan, adopts, &mut progress)?;
+        // The objects that were skipped may have earlier copies of what is lost. If one of them is lost, others may be damaged.
+        let first_lost = work.reader.shared.state.lock().lost.first().copied();
+        if let Some(first_lost) = first_lost.filter(|_| skipped > 0) {
+            work.stock = work.stock.taken_again()?;
+            if first_lost < skipped || work.stock.base()?.segment == 0 {
+                drop(work.keeper);
+                let (lock, plan) = (folder.lock()?, work.stock.plan_from(Checkpoint::default())?);
+                work = Rebuild::new(work.stock, lock, &plan, adopts);
+                offer = work.run(plan, false, &mut progress)?;
+            }
+        }
         let Some((offer, objects)) = offer.filter(|it| !it.is_empty()).zip(work.stock.objects)
         else {
             return Ok(RecoveryReport::of(&work.reader));
@@ -170,13 +177,37 @@ struct Rebuild {
     stock: Stock,
     reader: Reader,
     keeper: Keeper,
-    /// The files of the former index.
-    spared: BTreeSet<u64>,
+    /// Whether the digest of the validator file stays.
+    keeps_digest: bool,
 }
 
 impl Rebuild {
+    fn new(stock: Stock, lock: Lock, plan: &Plan, keeps_digest: bool) -> Self {
+        let (synced, checkpointed) = (plan.confirmed, plan.base.segment);
+        let state = State::at(plan.base.clone(), stock.folder.identity.lanes);
+        let head = Head { synced, checkpointed, is_recovering: true };
+        let shared = Shared::new(stock.folder.clone(), state, head);
+        let keeper = Keeper::new(shared.clone(), plan.end - 1, lock);
+        Self { stock, reader: Reader::new(shared), keeper, keeps_digest }
+    }
+
+    /// Leaves a folder on which a node can start, and returns the blocks of other copies.
+    fn run(
+        &self,
+        plan: Plan,
+        adopts: bool,
+        progress: impl FnMut(usize, usize),
+    ) -> Result<Option<Offer>> {
+        self.prepare(&plan)?;
+        let mut replay = Replay::new(&self.reader, self.stock.objects.as_ref(), plan)?;
+        let (end, offer) = self.rebuild(&mut replay, adopts, progress)?;
+        self.finish(end, replay.parted_roots())?;
+        Ok(offer)
+    }
+
     /// Shuts nodes out, puts the checkpoint aside if it is to be replaced, and completes the files from their objects.
-    fn prepare(&self, plan: &Plan, head: Head) -> Result<()> {
+    fn prepare(&self, plan: &Plan) -> Result<()> {
+        let head = Head { synced: plan.confirmed, checkpointed: 0, is_recovering: true };
         let Stock { folder, objects, local, .. } = &self.stock;
         for dir in [SEGMENTS, INDEX] {
             opening::create_dirs(&*folder.disk, &folder.path.join(dir))?;
@@ -214,13 +245,13 @@ impl Rebuild {
     /// and the blocks of other copies.
     fn rebuild(
         &self,
-        mut plan: Plan,
+        replay: &mut Replay,
         adopts: bool,
         mut progress: impl FnMut(usize, usize),
     ) -> Result<(u32, Option<Offer>)> {
+        let plan = &mut replay.plan;
         let (state, segments) = (&self.reader.shared.state, plan.base.segment..plan.end);
         let (mut old, known_losses) = (plan.old.take(), state.lock().lost.clone());
-        let mut replay = Replay::new(&self.reader, self.stock.objects.as_ref(), plan)?;
         (0..segments.start).try_for_each(|number| replay.check_covered(number))?;
         let mut allowed = 0;
         for (done, number) in segments.clone().enumerate() {
@@ -230,17 +261,19 @@ impl Rebuild {
                 replay.add_checkpoint(checkpoint)?;
             }
             allowed += RECORDS_PER_SEGMENT;
-            if replay.may_pause(allowed) {
+            if replay.checkpoint_records() <= allowed {
                 allowed = 0;
-                self.checkpoint(number + 1)?;
+                self.checkpoint(number + 1, replay.parted_roots(), &replay.plan.salvage.files)?;
             }
         }
         replay.add_salvage()?;
         let offer = replay.add_other_copies()?;
+        replay.repeat_prunes(offer.as_ref())?;
         progress(segments.len(), segments.len());
         if adopts {
             (0..segments.end).try_for_each(|number| replay.check_object(number))?;
-        } else {
+        }
+        if !self.keeps_digest {
             Arc::make_mut(&mut state.lock().instructions).file_digest = None;
         }
 
@@ -253,12 +286,12 @@ impl Rebuild {
         // An object that no record names may be another copy's, and so lack this one's blocks.
         let unnamed = replay.plan.moved.iter().filter(|(_, it)| !it.is_sound).map(|(&it, _)| it);
         let absent = lost.into_iter().chain(unnamed).collect();
-        Ok((restate::restate(&self.reader, &absent, segments.end)?, offer))
+        Ok((restate::restate(&self.reader, &absent, replay.parted_roots(), segments.end)?, offer))
     }
 
     /// Puts an empty segment in the place of each lost one, and lets the log go on in segment `end`. A rooted block of a
     /// lost segment is found damaged, and is fetched again.
-    fn finish(&mut self, end: u32) -> Result<()> {
+    fn finish(&self, end: u32, parted_roots: &BTreeSet<BlockRef>) -> Result<()> {
         let Shared { folder, state, .. } = &*self.reader.shared;
         let (files, unmoved) = (folder.numbers(SEGMENTS)?, state.lock().archived.before..end);
         for number in unmoved.filter(|it| files.binary_search(it).is_err()) {
@@ -277,20 +310,29 @@ impl Rebuild {
             file.allocate(synced.range(reserve as usize)).and_then(|()| file.sync())
         };
         folder.with(Name::Segment(end), Access::Update, allocate)?;
-        self.spared.clear();
-        self.checkpoint(end)?;
+        self.checkpoint(end, parted_roots, &BTreeSet::new())?;
         folder.remove(Name::OldCheckpoint)?;
         folder.sync_name(Name::OldCheckpoint)?;
         Head { synced, checkpointed: end, is_recovering: false }.save(folder)
     }
 
-    fn checkpoint(&self, segment: u32) -> Result<()> {
+    /// Writes a checkpoint, and removes the files of the index that it does not need, unless they are `spared`.
+    fn checkpoint(
+        &self,
+        segment: u32,
+        parted_roots: &BTreeSet<BlockRef>,
+        spared: &BTreeSet<u64>,
+    ) -> Result<()> {
         let Shared { folder, state, .. } = &*self.reader.shared;
         state.lock().seal(segment);
+        // These come before the forks, where only a recovery heeds them.
+        if let Some(Checkpoint { records, .. }) = state.lock().due.as_mut().map(Arc::make_mut) {
+            records.splice(..0, parted_roots.iter().copied().map(Record::Root));
+        }
         self.keeper.write_checkpoint()?;
         let in_use = BTreeSet::from_iter(state.lock().index.runs.iter().map(|run| run.number));
         let mut unused = folder.numbers(INDEX)?;
-        unused.retain(|it| !in_use.contains(it) && !self.spared.contains(it));
+        unused.retain(|it| !in_use.contains(it) && !spared.contains(it));
         unused.into_iter().try_for_each(|number| folder.remove(Name::Run(number)))
     }
 }

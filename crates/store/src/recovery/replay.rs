@@ -2,14 +2,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use kestrel_protocol::Dropped;
+use kestrel_shred::BlockRef;
+
 use crate::archive::object::{Note, Object};
 use crate::error::Result;
 use crate::format::checkpoint::Checkpoint;
 use crate::format::entry::{Key, Table};
 use crate::format::folder::{Folder, SEGMENTS};
 use crate::format::frame::Cursor;
-use crate::format::record::{Archived, Link, Record};
-use crate::format::segment::{Position, Source};
+use crate::format::record::{Archived, Fork, Link, Record};
+use crate::format::segment::{Position, Source, Tag};
+use crate::io::buffer::PAGE;
 use crate::read::reader::Reader;
 use crate::read::replay::{Frame, Frames, ReadAhead, cut_at_torn_epoch};
 use crate::recovery::import::Offer;
@@ -44,11 +48,13 @@ struct Ending {
 impl<'a> Replay<'a> {
     pub fn new(reader: &'a Reader, objects: Option<&'a Objects>, plan: Plan) -> Result<Self> {
         let (folder, merger) = (&reader.shared.folder, Merger::new(reader.clone()));
-        let replay =
+        let mut replay =
             Self { reader, folder, objects, plan, merger, files: folder.numbers(SEGMENTS)? };
         _ = objects.map(|it| reader.shared.archive.set(it.link.clone()));
         let archived = reader.shared.state.lock().archived.clone();
         replay.note_move(archived);
+        let mut parted = replay.plan.base.records.iter().filter(|it| is_root(it));
+        parted.try_for_each(|root| replay.merger.add(root.clone()))?;
         Ok(replay)
     }
 
@@ -56,12 +62,15 @@ impl<'a> Replay<'a> {
         self.files.binary_search(&number).is_ok()
     }
 
-    /// Whether a run could go on from a checkpoint that was made now, and that has at most so many `records`. It would
-    /// not have a root that a gap parts from the chain, and that the former index may yet join to it.
-    pub fn may_pause(&self, records: usize) -> bool {
-        let may_forget = self.plan.salvage.files.is_empty() || self.merger.is_settled();
+    /// About how many records a checkpoint would have that was made now.
+    pub fn checkpoint_records(&self) -> usize {
         let state = self.reader.shared.state.lock();
-        may_forget && state.forks.len() + state.lost.len() <= records
+        state.forks.len() + state.lost.len() + self.parted_roots().len()
+    }
+
+    /// The blocks that were rooted, and that the chains do not reach.
+    pub fn parted_roots(&self) -> &BTreeSet<BlockRef> {
+        self.merger.parted_roots()
     }
 
     /// Notes what has become of a segment that the checkpoint covers.
@@ -76,9 +85,10 @@ impl<'a> Replay<'a> {
             !self.has_file(number) && self.objects.map_or(Ok(false), lacks)?
         } else if !self.has_file(number) {
             true
-        } else if local.ends_in_seal(number)? {
+        } else if local.seal(number)?.and_then(Tag::if_any).is_some() {
             false
         } else {
+            // A recovery's seal, which has no tag, may follow a loss.
             let ending = self.read(number, &local, |_, _| Ok(()))?;
             self.close(number, &ending)?;
             ending.has_lost
@@ -223,14 +233,17 @@ impl<'a> Replay<'a> {
 
     /// Adds what a checkpoint says, once the segments that it covers have been read.
     pub fn add_checkpoint(&mut self, checkpoint: Checkpoint) -> Result<()> {
+        let parted = Vec::from_iter(checkpoint.records.iter().filter(|it| is_root(it)).cloned());
         let state = State::at(checkpoint, self.folder.identity.lanes);
         let firsts = state.ends.values().filter_map(|ends| ends.start).map(|it| it.block);
         let starts = firsts.flat_map(|it| [Record::Start(it), Record::Extend(it)]);
         starts
             .chain(beside_index(&state))
+            .chain(parted)
             .chain(state.index.fresh.iter().map(|(&key, it)| Record::Entry(key, it.clone())))
             .try_for_each(|it| self.apply(Position::default(), it))?;
-        self.merger.join_stranded()
+        self.merger.join_chains();
+        Ok(())
     }
 
     /// Adds the entries of the former index that the log has not given.
@@ -249,7 +262,37 @@ impl<'a> Replay<'a> {
                 }
             }
         }
-        self.merger.add_rooted(rooted.into_values().collect())
+        self.merger.add_rooted(rooted.into_values().collect())?;
+        self.merger.join_chains();
+        Ok(())
+    }
+
+    /// Drops the losing forks whose bytes are gone from sound segments. A prune has freed those, and its record is lost.
+    pub fn repeat_prunes(&mut self, offer: Option<&Offer>) -> Result<()> {
+        let state = self.reader.shared.state.lock();
+        let (mut losers, mut suspects) = (BTreeSet::new(), Vec::new());
+        for Fork { link: link @ Link { info, frame }, extents, .. } in state.forks.values() {
+            let ends = state.ends[info.block.slot];
+            let has_lost =
+                ends.rules_out(*info) || info.parent.is_some_and(|it| losers.contains(&it));
+            let Some(root) = ends.root.filter(|_| has_lost) else { continue };
+            losers.insert(info.block);
+            let first = extents.iter().map(|it| it.start).min().unwrap_or(*frame);
+            if state.lost.range(first.segment..).next() > Some(&frame.segment) {
+                suspects.push((root.slot, *link, first));
+            }
+        }
+        drop(state);
+        let source = self.reader.with_archive().source;
+        for (root, link @ Link { info, .. }, first) in suspects {
+            if !offer.is_some_and(|it| it.has(info.block))
+                && source.read_at(first.segment, first.range(PAGE)).is_ok_and(|it| *it == [0; PAGE])
+                && !self.is_readable(link)?
+            {
+                self.merger.add(Record::Dropped(root, Dropped::Pruned(info.block)))?;
+            }
+        }
+        Ok(())
     }
 
     /// In a copy of a running node the index may be ahead of the log. The node gets those blocks by catching up.
@@ -303,8 +346,15 @@ impl<'a> Replay<'a> {
                 }
             }
         }
+        if let Some(offer) = offer.as_mut().filter(|it| !it.is_empty()) {
+            self.parted_roots().iter().for_each(|&root| offer.note_root(root, false));
+        }
         notes.retain(|key, _| proven.contains(&key.slot));
         notes.into_iter().try_for_each(|note| self.merger.add_entry(note))?;
         Ok(offer)
     }
+}
+
+fn is_root(record: &Record) -> bool {
+    matches!(record, Record::Root(_))
 }

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kestrel_shred::Lane;
+use kestrel_shred::{BlockRef, Lane};
 
 use crate::error::Result;
 use crate::format::codec::Codec;
@@ -27,7 +27,12 @@ const SEGMENT_BYTES: usize = 2 << 20;
 const ENTRIES_AT_ONCE: usize = 1024;
 
 /// Writes whole segments from `first` on, and returns the number after the last.
-pub fn restate(reader: &Reader, absent: &BTreeSet<u32>, first: u32) -> Result<u32> {
+pub fn restate(
+    reader: &Reader,
+    absent: &BTreeSet<u32>,
+    parted_roots: &BTreeSet<BlockRef>,
+    first: u32,
+) -> Result<u32> {
     let shared = &*reader.shared;
     let mut log = Segments { folder: &shared.folder, next: first, records: Vec::new(), bytes: 0 };
     let mut first_blocks = BTreeMap::new();
@@ -47,7 +52,8 @@ pub fn restate(reader: &Reader, absent: &BTreeSet<u32>, first: u32) -> Result<u3
     }
     let starts = first_blocks.into_values().flat_map(|it| [Record::Start(it), Record::Extend(it)]);
     let rest = beside_index(&shared.state.lock());
-    starts.chain(rest).try_for_each(|record| log.push(record))?;
+    let parted = parted_roots.iter().copied().map(Record::Root);
+    starts.chain(parted).chain(rest).try_for_each(|record| log.push(record))?;
     log.seal().map(|()| log.next)
 }
 

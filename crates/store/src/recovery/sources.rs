@@ -43,8 +43,9 @@ impl Local<'_> {
         })
     }
 
-    pub fn ends_in_seal(&self, segment: u32) -> Result<bool> {
-        Ok(seal(self.0, self, segment, self.size(segment)?)?.is_some())
+    /// The tag in the seal that ends a segment's file.
+    pub fn seal(&self, segment: u32) -> Result<Option<Tag>> {
+        seal(self.0, self, segment, self.size(segment)?)
     }
 
     pub fn size(&self, segment: u32) -> Result<u64> {

@@ -63,6 +63,11 @@ impl Stock {
         Ok(Self { folder, head, checkpoint, old, files, local, objects: None })
     }
 
+    /// The folder as it is now, with the same archive.
+    pub fn taken_again(self) -> Result<Self> {
+        Ok(Self { objects: self.objects, ..Self::of(self.folder)? })
+    }
+
     /// Lists the archive. Unless it is to be adopted, it must be the one that the folder knows.
     pub fn add_archive(&mut self, archive: Arc<dyn Archive>, adopts: bool) -> Result<ArchiveId> {
         let link = Arc::new(ArchiveLink::new(archive, &self.folder));
@@ -94,8 +99,30 @@ impl Stock {
         Ok(checkpoint.and_then(|it| last_move(&it.records)).unwrap_or_default())
     }
 
+    /// How many segments a plan takes on trust, unless none of those is in the archive. A run that has put the
+    /// checkpoint aside began with the first segment.
+    pub fn skipped_by(&self, plan: &Plan) -> u32 {
+        let skips_objects =
+            self.old.is_none() && (0..plan.base.segment).any(|it| self.is_listed(it));
+        if skips_objects { plan.base.segment } else { 0 }
+    }
+
+    /// The room that it takes to write the files anew from their objects, and how much of it they keep.
+    pub fn bytes_to_complete(&self, plan: &Plan) -> Result<(u64, u64)> {
+        let (mut most, mut kept) = (0, 0);
+        for Object { id, .. } in self.local.iter().filter_map(|number| plan.moved.get(number)) {
+            most = most.max(kept + u64::from(id.len));
+            kept += u64::from(id.len).saturating_sub(Local(&self.folder).size(id.segment)?);
+        }
+        Ok((most, kept))
+    }
+
     pub fn plan(&self) -> Result<Plan> {
-        let (folder, base) = (&self.folder, self.base()?);
+        self.plan_from(self.base()?)
+    }
+
+    pub fn plan_from(&self, base: Checkpoint) -> Result<Plan> {
+        let folder = &self.folder;
         let old = self.latest_checkpoint().filter(|(it, _)| it.segment > base.segment);
         let mut salvage = Salvage::survey(folder, &base.runs)?;
         let Head { synced: mut confirmed, is_recovering, .. } = self.head.unwrap_or_default();
@@ -125,7 +152,7 @@ impl Stock {
     }
 
     /// The checkpoint, if its index is whole and the segments before it can add nothing; or else an empty one.
-    fn base(&self) -> Result<Checkpoint> {
+    pub fn base(&self) -> Result<Checkpoint> {
         let (folder, checkpoint) = (&self.folder, self.checkpoint.clone().unwrap_or_default());
         for run in &checkpoint.runs {
             let read = || run.all_pages(folder).try_for_each(|page| page.map(drop));
@@ -157,7 +184,7 @@ impl Stock {
 
     fn has_sealed(&self, number: u32) -> Result<bool> {
         let is_local = self.local.binary_search(&number).is_ok();
-        Ok(self.is_listed(number) || is_local && Local(&self.folder).ends_in_seal(number)?)
+        Ok(self.is_listed(number) || is_local && Local(&self.folder).seal(number)?.is_some())
     }
 
     fn may_be_back(&self, number: u32) -> Result<bool> {

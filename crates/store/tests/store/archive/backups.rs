@@ -280,3 +280,34 @@ fn a_backup_gives_back_all_that_was_confirmed_and_more_input_never_recovers_less
     let (first, end) = given.split_once("..").unwrap();
     search(first.parse().unwrap()..end.parse().unwrap());
 }
+
+// Bug 1130.
+#[test]
+fn a_chain_takes_in_its_ancestors_whichever_record_comes_first() {
+    search(137..138);
+}
+
+// Bug 1131.
+#[test]
+fn a_resumed_recovery_remembers_the_roots_behind_a_gap() {
+    search(532..533);
+    search(624..625);
+}
+
+// Bug 1132.
+#[test]
+fn a_recovery_that_finds_a_loss_looks_for_earlier_copies_at_once() {
+    search(338..339);
+}
+
+// Bug 1134.
+#[test]
+fn a_damaged_fork_does_not_pass_for_a_pruned_one() {
+    search(330..331);
+}
+
+// Bug 1135.
+#[test]
+fn a_resumed_recovery_knows_that_a_segment_which_it_has_sealed_is_incomplete() {
+    search(619..620);
+}

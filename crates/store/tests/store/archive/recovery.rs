@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use kestrel_protocol::Write;
+use kestrel_protocol::{Dropped, Write};
 use kestrel_shred::{Lane, Slot};
 use kestrel_store::{Error, Recovery};
 use kestrel_testkit::{FrailArchive, FrailDisk, Image};
@@ -39,6 +39,17 @@ fn recover_with(
 
 fn recovered(rig: &Rig) -> Rig {
     rig.restart_on(recover(rig, &rig.archive, true).unwrap())
+}
+
+/// What is in the name of every object with the number of the segment in which a block ends.
+fn number_of(rig: &Rig, block: &Block) -> String {
+    let file = rig.reader.with_archive().locate(block.info.block).unwrap().pop().unwrap().0;
+    format!("/{}-", file.file_name().unwrap().display())
+}
+
+fn lose_object_of(rig: &Rig, block: &Block) {
+    let number = number_of(rig, block);
+    rig.archive.shelf().objects.retain(|name, _| !name.contains(&number));
 }
 
 // Bugs 266 and 275.
@@ -223,13 +234,13 @@ fn each_copy_makes_up_for_the_objects_that_the_other_has_lost() {
         apply(&mut rig.frail.store, &[Write::Lead(Slot(slot as u64))]);
         rig.root(&blocks[10..end]);
         rig.settle();
-        let file =
-            rig.reader.with_archive().locate(blocks[slot].info.block).unwrap().pop().unwrap().0;
-        let number = format!("/{}-", file.file_name().unwrap().display());
+        let number = number_of(&rig, &blocks[slot]);
         rig.archive.shelf().objects.retain(|it, _| others.contains(it) || !it.contains(&number));
     }
     let found = original.restart_on(recover(&original, &original.archive, false).unwrap());
     found.assert_reads(&blocks[..50]);
+    // Bug 1003.
+    assert!(found.reader.root() >= Some(blocks[49].info.block));
 }
 
 // Bug 1002.
@@ -264,4 +275,75 @@ fn a_recovery_without_room_does_not_shut_out_the_node_that_could_make_some() {
     assert!(recovery.run(|_, _| ()).unwrap_err().is_full_disk());
     let image = disk.machine().image.clone();
     rig.restart_on(image).assert_reads(&history());
+}
+
+// Bug 1132.
+#[test]
+fn an_adoption_finds_the_earlier_copy_of_a_block_whose_later_object_is_damaged() {
+    let blocks = history();
+    let mut rig = Rig::having_moved(&blocks[..20]);
+    apply(&mut rig.frail.store, &blocks[0].writes());
+    rig.root(&blocks[20..]);
+    rig.settle();
+    let number = number_of(&rig, &blocks[0]);
+    let name = rig.objects().into_iter().find(|it| it.contains(&number)).unwrap();
+    rig.archive.shelf().objects.get_mut(&name).unwrap().clear();
+
+    let disk = FrailDisk::new(rig.frail.image());
+    let mut recovery = Recovery::open(Arc::new(disk.clone()), DATA.as_ref()).unwrap();
+    recovery.adopt_archive(Arc::new(rig.archive.clone())).unwrap();
+    recovery.run(|_, _| ()).unwrap();
+    let image = disk.machine().image.after_power_cut(0);
+    rig.restart_on(image).assert_reads(&blocks[..1]);
+}
+
+// Bug 1133.
+#[test]
+fn a_backup_that_was_given_a_later_start_gets_the_final_blocks_behind_the_gap() {
+    let (blocks, mut original) = (history(), Rig::holding(&[]));
+    let mut restored = original.restart();
+    original.root(&blocks[..30]);
+    original.settle();
+    let start = vec![Write::Start(vec![blocks[39].info.block])];
+    apply(&mut restored.frail.store, &[blocks[39].writes(), start].concat());
+    let found = recovered(&restored);
+    found.assert_reads(&blocks[..15]);
+    assert_eq!(found.reader.root(), Some(blocks[39].info.block));
+}
+
+// Bug 1134.
+#[test]
+fn a_pruned_fork_does_not_come_back_damaged_if_the_record_of_that_is_lost() {
+    let blocks = history();
+    let (mut rig, forks) =
+        (Rig::holding(&blocks[..5]), chain([7, 99].into_iter(), Some(&blocks[4]), 2 * SET));
+    forks.iter().for_each(|it| apply(&mut rig.frail.store, &it.writes()));
+    rig.root(&blocks[5..10]);
+    let prune = Write::Drop(forks.iter().map(|it| Dropped::Pruned(it.info.block)).collect());
+    apply(&mut rig.frail.store, &[blocks[10].writes(), vec![prune]].concat());
+    rig.root(&blocks[10..]);
+    rig.settle();
+    lose_object_of(&rig, &blocks[10]);
+    let image = recover_with(&rig, &rig.archive, |file| !file.ends_with("checkpoint")).unwrap();
+    assert_eq!(rig.restart_on(image).frail.recovered.blocks, []);
+}
+
+// Bug 1070.
+#[test]
+fn a_backup_still_opens_if_its_disk_has_no_room_for_the_rest_of_its_last_segment() {
+    let blocks = chain(0..40, None, 20 * SET);
+    let mut original = Rig::on(Frail::new(), &FrailArchive::new(1), 20 * LIMIT);
+    original.root(&blocks[..1]);
+    let backup = original.frail.image();
+    original.root(&blocks[1..]);
+    original.settle();
+    for free in (0..3_000_000).step_by(200_000) {
+        let disk = FrailDisk::new(backup.clone());
+        disk.machine().capacity = Some(backup.bytes_under("/".as_ref()) + free);
+        let mut recovery = Recovery::open(Arc::new(disk.clone()), DATA.as_ref()).unwrap();
+        recovery.set_archive(Arc::new(original.archive.clone())).unwrap();
+        assert!(recovery.run(|_, _| ()).is_ok() || free < 2_500_000);
+        let image = disk.machine().image.clone();
+        original.restart_on(image).assert_reads(&blocks[..1]);
+    }
 }
