@@ -31,7 +31,5 @@ Its disks also drew the names of files without the seed, so a seed could pass or
 ## What failed
 
 - The first fixes brought three new bugs (956 to 958), and missed three ways to the old ones (950, 952 and 955). The search has no files that come back, and does not compare notes.
-- Four of the seeds 0 to 700 failed when the search last ran that far, before the import was written. None removes a block, and the checks do not excuse them.
-  - 137: A gap parts a chain in two. With more input the later part is the rooted one, and the earlier blocks stay as forks.
-  - 532 and 624: A resumed run forgets a root that a gap had parted from its chain. Its blocks stay as forks until the client names the root.
-  - 338: A resumed run read the whole log, and so found a sound earlier copy of a block. The uninterrupted one went on from the checkpoint.
+- Seeds beyond CI's found bugs 1130 to 1132 and 1135. CI now runs those seeds too.
+- A recovery that knows of no loss does not read the objects that its checkpoint covers. So if the later of two copies of a block is damaged there, a folder with only its identity gets the earlier one, and a whole folder needs `archive adopt` for that.
