@@ -147,6 +147,11 @@ impl EquivocationProof {
         self.conflict
     }
 
+    /// Whether only the headers conflict, and not the shreds. Nothing then shows that those are of two versions.
+    pub fn is_weak(&self) -> bool {
+        self.shreds[0].signed_header().conflict(self.shreds[1].signed_header()).is_none()
+    }
+
     /// Checks that `leader` signed all of it for `cluster`. Whether that key led the slot is for the caller to know.
     pub fn verify(&self, cluster: ClusterId, leader: &PublicKey) -> Result<(), BadSignature> {
         self.signed_headers().try_for_each(|header| header.verify_from(cluster, leader).map(drop))

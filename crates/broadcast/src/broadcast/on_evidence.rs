@@ -85,12 +85,13 @@ impl Broadcast {
         {
             self.evidence.early.keep(from, shred);
         }
-        if !self.ingest.is_in_flooded_gap(env, slot) {
+        if !self.ingest.is_in_flooded_gap(env, shred.signed_header()) {
             self.outputs.push_back(Output::Stray(from, Stray::Untaken(shred.clone())));
         }
     }
 
-    /// Adopts the first proof against the leader of a fresh slot, and pushes it on (E1).
+    /// Adopts the first proof against the leader of a fresh slot, and pushes it on (E1). A weak one must not end the
+    /// search for a better one, so it is passed up.
     fn handle_proof(
         &mut self,
         link: &mut Link,
@@ -103,7 +104,7 @@ impl Broadcast {
             && !env.schedule().may_be_gap(slot)
             && !self.held.is_forgotten(slot)
             && !self.evidence.proven.contains(&slot);
-        match env.signer(slot).ok().filter(|_| is_fresh) {
+        match env.signer(slot).ok().filter(|_| is_fresh && !proof.is_weak()) {
             None => self.outputs.push_back(Output::Stray(from, Stray::Proof(proof))),
             Some(leader) if leader != proof.signer() => return Err(DropReason::NotLeader),
             Some(_) => {

@@ -32,13 +32,19 @@ struct Spent {
     unearned: RateLimiter,
 }
 
+#[derive(Clone, Copy)]
+struct Debt {
+    signer: PublicKey,
+    payer: PublicKey,
+}
+
 /// The rations of all signers.
 #[derive(Default)]
 pub struct Ration {
     /// The signers that have spent any of theirs. Each has led, or has had stake.
     spent: BTreeMap<PublicKey, Spent>,
-    /// The remembered sets, each with when it came, and its signer if it is charged as unearned.
-    admitted: BTreeMap<(Slot, SetId), (Time, Option<PublicKey>)>,
+    /// The remembered sets, each with when it came, and who owes for it if it is charged as unearned.
+    admitted: BTreeMap<(Slot, SetId), (Time, Option<Debt>)>,
     order: VecDeque<SetId>,
 }
 
@@ -53,27 +59,28 @@ impl Ration {
         self.admitted.range(sets_of(slot..=slot)).map(|(_, &(at, _))| at).min()
     }
 
-    /// Whether a set that `from` has sent is new, truly signed, and within its signer's ration. `has_led` says whether
-    /// its slot is known to have taken place under that signer.
+    /// Whether a set that `from` has sent is new, truly signed, and within the ration of `payer`. `has_led` says whether
+    /// its slot is known to have taken place under its signer.
     pub fn admit(
         &mut self,
         Link { env, out, signatures, .. }: &mut Link,
         from: ValidatorIndex,
         header: &SignedHeader,
+        payer: PublicKey,
         has_led: bool,
     ) -> bool {
         let fits_a_block = env.cluster.allows(header, env.cluster.largest_block_bytes());
         // The charge is made to a copy, so that forgeries cannot use up a signer's ration.
-        let mut spent = self.spent.get(&header.signer).copied().unwrap_or_default();
+        let mut spent = self.spent.get(&payer).copied().unwrap_or_default();
         let is_admitted = !self.has_admitted(header.id())
             && spent.sets.admit(env.now, SET_COST, SET_BURST)
             && ((has_led && fits_a_block)
                 || spent.unearned.admit(env.now, UNEARNED_COST, UNEARNED_BURST))
             && signatures.verify_header(env, out, from, header).is_ok();
         if is_admitted {
-            self.spent.insert(header.signer, spent);
-            let debtor = (fits_a_block && !has_led).then_some(header.signer);
-            self.admitted.insert((header.slot, header.id()), (env.now, debtor));
+            self.spent.insert(payer, spent);
+            let debt = (fits_a_block && !has_led).then_some(Debt { signer: header.signer, payer });
+            self.admitted.insert((header.slot, header.id()), (env.now, debt));
             self.order.push_back(header.id());
             for oldest in self.order.drain(..self.order.len().saturating_sub(REMEMBERED_SETS)) {
                 self.admitted.remove(&(oldest.slot(), oldest));
@@ -89,9 +96,9 @@ impl Ration {
         slots: RangeInclusive<Slot>,
         has_led: impl Fn(Slot, PublicKey) -> bool,
     ) {
-        for (&(slot, _), (_, debtor)) in self.admitted.range_mut(sets_of(slots)) {
-            if let Some(signer) = debtor.take_if(|signer| has_led(slot, *signer)) {
-                self.spent.entry(signer).and_modify(|spent| {
+        for (&(slot, _), (_, debt)) in self.admitted.range_mut(sets_of(slots)) {
+            if let Some(Debt { payer, .. }) = debt.take_if(|it| has_led(slot, it.signer)) {
+                self.spent.entry(payer).and_modify(|spent| {
                     spent.sets.refund(SET_COST);
                     spent.unearned.refund(UNEARNED_COST);
                 });

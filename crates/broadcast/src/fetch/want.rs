@@ -17,7 +17,7 @@ pub enum Trust {
     Hearsay,
     /// It is of the parent of a held block.
     Parent,
-    /// The same, of a block that the client has awaited, or that has no rival while its parent has.
+    /// The same, of a block that the client has awaited, or of one that singles its parent out among rivals.
     Backed,
     /// The client awaits or fetches the set's block. That stands in for a leader who is not known.
     Asked,

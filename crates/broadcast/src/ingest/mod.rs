@@ -20,7 +20,7 @@ pub(crate) mod unopened;
 mod unvetted;
 mod vetting;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use kestrel_link::cluster::epoch::ValidatorIndex;
@@ -30,7 +30,7 @@ use kestrel_link::io::outputs::Outputs;
 use kestrel_link::rate_limiter::RateLimiter;
 use kestrel_link::time::{Time, ms};
 use kestrel_link::wire::packet::{Packet, UnhashedBarePacket};
-use kestrel_shred::{Header, SetId, SignedHeader, Slot};
+use kestrel_shred::{Header, PublicKey, SetId, SignedHeader, Slot};
 
 use self::assembly::{Assembly, BareOutcome, Stage};
 use self::header_checks::HeaderChecks;
@@ -65,6 +65,8 @@ pub struct Ingest {
     parked: Parked,
     vetting: Vetting,
     jumped_slots: RateLimiter,
+    /// What each leader has lately spent of that ration.
+    jumped_by: BTreeMap<PublicKey, RateLimiter>,
     /// Packets that were parked or must be vetted. It is empty between two received packets.
     to_handle_again: VecDeque<Waiting>,
 }
@@ -103,15 +105,19 @@ impl Ingest {
 
     /// Decides whether a verified set that the client has not asked for may be the first of its slot (I2).
     pub(crate) fn ration_gaps(&mut self, env: &Env, slot: Slot) -> Result<(), DropReason> {
-        let is_admitted = !env.schedule().is_jumped(slot)
-            || self.assembly.sets(slot).next().is_some()
-            || self.jumped_slots.admit(env.now, JUMPED_SLOT_COST, JUMPED_SLOT_BURST);
-        is_admitted.then_some(()).ok_or(DropReason::OverBudget)
+        if !env.schedule().is_jumped(slot) || self.assembly.sets(slot).next().is_some() {
+            return Ok(());
+        } else if !self.jumped_slots.admit(env.now, JUMPED_SLOT_COST, JUMPED_SLOT_BURST) {
+            return Err(DropReason::OverBudget);
+        }
+        self.jumped_by.entry(env.signer(slot)?).or_default().charge(env.now, JUMPED_SLOT_COST);
+        Ok(())
     }
 
-    /// Whether `slot` falls under that ration, and half of it is spent. The rest is for the sets that are taken.
-    pub(crate) fn is_in_flooded_gap(&self, env: &Env, slot: Slot) -> bool {
-        self.jumped_slots.backlog(env.now) > JUMPED_SLOT_BURST / 2 && env.schedule().is_jumped(slot)
+    /// Whether `header` falls under that ration, and its own signer has spent half of it.
+    pub(crate) fn is_in_flooded_gap(&self, env: &Env, header: &Header) -> bool {
+        let spent = self.jumped_by.get(&header.signer).map(|it| it.backlog(env.now));
+        spent > Some(JUMPED_SLOT_BURST / 2) && env.schedule().is_jumped(header.slot)
     }
 
     /// Deals with a bare shred without authenticating it, if that can do no harm (I7).
@@ -268,6 +274,7 @@ impl Ingest {
     pub(crate) fn sweep(&mut self, env: &Env, pinned: &BTreeSet<Slot>) -> Vec<Slot> {
         self.parked.sweep(env.now);
         self.vetting.sweep(env.now);
+        self.jumped_by.retain(|_, it| !it.backlog(env.now).is_zero());
         self.assembly.sweep(env, pinned)
     }
 }

@@ -67,7 +67,7 @@ impl RecentEvidence {
                 let is_kept = counts(&link.env, header.slot, header.signer)
                     && !self.proofs.contains_key(&header.slot)
                     && !self.witnesses.has(header)
-                    && self.ration.admit(link, from, header, has_led);
+                    && self.ration.admit(link, from, header, header.signer, has_led);
                 return is_kept.then(|| self.witness(link, shred))?;
             }
             Stray::Headers(headers) => {

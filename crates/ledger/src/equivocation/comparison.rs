@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use kestrel_link::io::compute::Compute;
-use kestrel_shred::{EquivocationProof, Half, Shred, SignedHeader, Slot, Witness};
+use kestrel_shred::{EquivocationProof, Half, SetId, Shred, SignedHeader, Slot, Witness};
 
 use crate::equivocation::leaders::StoredLeader;
 use crate::io::storage::StoreReader;
@@ -31,6 +31,8 @@ pub struct SlotEvidence<'a> {
     slot: Slot,
     /// One for each set, by signer, and then the highest set first.
     witnesses: Vec<Witness>,
+    /// The sets of which a whole shred is to be had. They make the proofs that are not weak.
+    whole: BTreeSet<SetId>,
     is_partial: bool,
     store: &'a mut dyn StoreReader,
     compute: &'a dyn Compute,
@@ -49,12 +51,15 @@ impl<'a> SlotEvidence<'a> {
         let is_rooted = store.rooted_signer(slot) != Ok(None);
         let blocks = store.blocks(slot);
         let mut is_partial = is_rooted && blocks.is_empty();
+        let shreds = witnesses.iter().filter_map(Witness::shred);
+        let mut whole = BTreeSet::from_iter(shreds.map(|it| it.signed_header().id()));
         for block in blocks {
             let chain = std::iter::successors(store.header(slot, block.into()), |header| {
                 (header.number > 0).then(|| store.header(slot, header.previous))?
             });
             let chain = Vec::from_iter(chain);
             is_partial |= chain.last().is_none_or(|first| first.number > 0);
+            whole.extend(chain.iter().map(SignedHeader::id));
             witnesses.extend(chain.into_iter().map(Witness::Header));
         }
         witnesses.sort_by_key(|it| {
@@ -66,7 +71,7 @@ impl<'a> SlotEvidence<'a> {
             )
         });
         witnesses.dedup_by_key(|it| it.header().id());
-        Self { slot, witnesses, is_partial, store, compute }
+        Self { slot, witnesses, whole, is_partial, store, compute }
     }
 
     fn headers(&self) -> Vec<SignedHeader> {
@@ -77,8 +82,11 @@ impl<'a> SlotEvidence<'a> {
         let (mut proofs, mut run_ends) = (Vec::new(), Vec::new());
         for of_one_key in self.headers().chunk_by(|one, next| one.signer == next.signer) {
             // If any two of these conflict, then two neighbours do.
-            let mut conflicts =
-                of_one_key.windows(2).filter(|pair| pair[0].conflict(&pair[1]).is_some());
+            let whole = Vec::from_iter(
+                of_one_key.iter().copied().filter(|it| self.whole.contains(&it.id())),
+            );
+            let pairs = whole.windows(2).chain(of_one_key.windows(2));
+            let mut conflicts = pairs.filter(|pair| pair[0].conflict(&pair[1]).is_some());
             let has_conflict = conflicts.clone().next().is_some();
             let proof = conflicts.find_map(|pair| {
                 EquivocationProof::from_halves(
@@ -108,7 +116,9 @@ impl<'a> SlotEvidence<'a> {
 
     /// This node's half of a proof, if it has a header that conflicts with `rival`.
     pub fn half_against(&mut self, rival: &SignedHeader) -> Option<Half> {
-        let mut conflicting = self.headers().into_iter().filter(|it| it.conflict(rival).is_some());
+        let mut headers = self.headers();
+        headers.sort_by_key(|it| !self.whole.contains(&it.id()));
+        let mut conflicting = headers.into_iter().filter(|it| it.conflict(rival).is_some());
         conflicting.find_map(|header| self.half(&header, rival))
     }
 

@@ -3,7 +3,8 @@
 //! A node that learns of a proof pushes it to a few peers, who do the same. A node that the pushes
 //! miss, or that was away, gets the proof when it next asks a peer for its status.
 //!
-//! A proof says only that a key signed a slot twice. That stays true, so no proof is ever withdrawn.
+//! A proof says only that a key signed a slot twice. That stays true, so no proof is ever withdrawn. But the signer can
+//! send a [weak](EquivocationProof::is_weak) one with two shreds of one version, so a weak one gives way to any other.
 //!
 //! | module | what it does |
 //! | --- | --- |
@@ -25,6 +26,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use kestrel_broadcast::evidence::spread::PROOFS_PER_STATUS;
+use kestrel_link::Link;
 use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::counters::Counter;
 use kestrel_link::io::env::Env;
@@ -100,6 +102,8 @@ pub struct Equivocations {
     by_signer: BTreeMap<PublicKey, BTreeSet<Slot>>,
     /// Those of them that are not on disk yet, so that the client has not been told.
     untold: BTreeSet<Accusation>,
+    /// Those of them that are weak.
+    weak: BTreeSet<Accusation>,
     /// Those of them whose leaders the store is to note first, so that a proof which is told as confirmed stays so.
     pub unnoted: BTreeSet<Accusation>,
     /// The proofs, damaged or not, whose signers are not known to have led their slots.
@@ -107,7 +111,8 @@ pub struct Equivocations {
     /// Those of them whose signers now seem to have led. The store reads them one at a time.
     to_review: VecDeque<Accusation>,
     review: Review,
-    /// The proofs whose files are damaged. They are not in `proven` until they are adopted again.
+    /// The proofs whose files are damaged. They are not in `proven` until they are adopted again. A weak one counts
+    /// among them while a better one is written over it.
     damaged: BTreeSet<Accusation>,
     /// Old proofs, and those whose write is to be tried again. They go to the store one at a time,
     /// because blocks wait in the same queue, and each proof costs a sync.
@@ -133,6 +138,11 @@ impl Equivocations {
         self.against_leader(slot).is_some()
     }
 
+    /// Whether that proof is there and is not weak, so that no more evidence of `slot` is of use.
+    pub fn is_settled(&self, slot: Slot) -> bool {
+        self.against_leader(slot).is_some_and(|it| !self.weak.contains(&it))
+    }
+
     fn against_leader(&self, slot: Slot) -> Option<Accusation> {
         self.signers(slot).iter().map(|&key| (slot, key)).find(|it| !self.unconfirmed.contains(it))
     }
@@ -146,25 +156,32 @@ impl Equivocations {
         self.signers(slot).binary_search(&signer).is_ok()
     }
 
+    /// Whether there is a proof that is not weak.
+    pub fn holds_strong(&self, accusation: Accusation) -> bool {
+        self.holds(accusation) && !self.weak.contains(&accusation)
+    }
+
     /// Whether a proof would only add to [`ENOUGH_PROOFS`] against its signer.
     pub fn is_surplus(&self, accusation: Accusation) -> bool {
         self.by_signer.get(&accusation.1).is_some_and(|slots| slots.len() >= ENOUGH_PROOFS)
             && !self.damaged.contains(&accusation)
+            && !self.holds(accusation)
     }
 
     /// Whether a proof against a key that no known epoch gives stake counts, now that it has come from `source`.
-    pub fn is_vouched_for(&mut self, env: &Env, source: Source, accusation: Accusation) -> bool {
+    pub fn is_vouched_for(&mut self, link: &Link, source: Source, accusation: Accusation) -> bool {
         match source {
             Source::Peer(from) => {
-                !env.cluster.governs(accusation.0) && self.vouchers.add(env, from, accusation)
+                !link.env.cluster.governs(accusation.0) && self.vouchers.add(link, from, accusation)
             }
             Source::Broadcast => false,
             Source::Own => true,
         }
     }
 
+    /// Whether a proof that is not weak is on disk.
     pub fn is_saved(&self, accusation: Accusation) -> bool {
-        self.holds(accusation) && !self.untold.contains(&accusation)
+        self.holds_strong(accusation) && !self.untold.contains(&accusation)
     }
 
     pub fn insert(&mut self, (slot, signer): Accusation, is_confirmed: bool) {
@@ -178,6 +195,7 @@ impl Equivocations {
 
     fn remove(&mut self, (slot, signer): Accusation) {
         self.by_signer.entry(signer).or_default().remove(&slot);
+        self.weak.remove(&(slot, signer));
         let signers = self.proven.entry(slot).or_default();
         signers.retain(|&it| it != signer);
         if signers.is_empty() {
@@ -191,12 +209,12 @@ impl Equivocations {
         self.against_leader(slot).unwrap_or_else(|| (slot, signers[out.rng.usize(..signers.len())]))
     }
 
-    /// The slots from `from` on that have a proof, as many as a status request holds. One of those whose
-    /// leader is unknown may be left out, since the peer may have its proof against another key (E3).
+    /// The slots from `from` on that have a proof, as many as a status request holds. One that is not
+    /// settled may be left out, since the peer may have a better proof, or one against another key (E3).
     /// None is always left out, since a peer asks back only for what is listed.
     pub fn page(&self, out: &mut Outputs, from: Slot) -> Vec<Slot> {
         let slots = || self.proven.range(from..).map(|(&slot, _)| slot);
-        let unknown = slots().take(PROOF_SLOTS_PER_MESSAGE).filter(|&slot| !self.has(slot));
+        let unknown = slots().take(PROOF_SLOTS_PER_MESSAGE).filter(|&slot| !self.is_settled(slot));
         let left_out = out.rng.choice(Vec::from_iter(unknown)).filter(|_| out.rng.bool());
         slots().filter(|&slot| Some(slot) != left_out).take(PROOF_SLOTS_PER_MESSAGE).collect()
     }
@@ -290,8 +308,16 @@ impl Equivocations {
     /// Stores a proof that has been checked.
     pub fn adopt(&mut self, env: &Env, out: &mut Actions, held: HeldProof, is_rationed: bool) {
         let HeldProof { proof, leader_confirmed } = held;
-        self.insert(accusation(&proof), leader_confirmed);
-        self.untold.insert(accusation(&proof));
+        let adopted = accusation(&proof);
+        let was_told = self.untold.insert(adopted);
+        if self.weak.remove(&adopted) {
+            self.damaged.extend(was_told.then_some(adopted));
+            self.waiting.retain(|it| accusation(it) != adopted);
+            self.failed.retain(|it| accusation(it) != adopted);
+        } else {
+            self.insert(adopted, leader_confirmed);
+            self.weak.extend(proof.is_weak().then_some(adopted));
+        }
         if is_rationed {
             // Only now is the proof charged for, so that forgeries cannot use up the budget.
             self.old_proofs.charge(env.now, OLD_PROOF_COST);
@@ -333,6 +359,12 @@ impl Equivocations {
         }
     }
 
+    /// Gives the store every proof that waits for it.
+    pub fn write_all(&mut self, out: &mut Actions) {
+        self.waiting.extend(self.failed.drain(..));
+        std::mem::take(&mut self.waiting).into_iter().for_each(|proof| self.write(out, proof));
+    }
+
     /// Tells the client of a proof once it is durable. A write that failed is tried again.
     pub fn handle_write_result(
         &mut self,
@@ -344,6 +376,8 @@ impl Equivocations {
         self.writing.take_if(|it| *it == written);
         match result {
             _ if !self.untold.contains(&written) => {}
+            // A better one is on its way to the disk.
+            _ if proof.is_weak() && !self.weak.contains(&written) => {}
             Ok(()) => {
                 self.untold.remove(&written);
                 let held =
@@ -390,6 +424,11 @@ impl Equivocations {
     /// Notes that the signer of a proof that a start has found was known before to have led its slot.
     pub fn recall_confirmed(&mut self, accusation: Accusation) {
         self.unconfirmed.remove(&accusation);
+    }
+
+    /// Notes that a proof which a start has found is weak.
+    pub fn recall_weak(&mut self, accusation: Accusation) {
+        self.weak.extend(self.is_saved(accusation).then_some(accusation));
     }
 
     /// Has the store say whether the signer of an unconfirmed proof is now known to have led its slot.

@@ -1,12 +1,17 @@
 //! Who has offered the proofs that a node cannot judge, since it lacks their slots' epochs (E2).
 //!
 //! Keys are free, so one peer's word for such a proof bounds nothing. But among peers with over a third of the
-//! stake one is honest, and has adopted the proof within its own bounds.
+//! stake one is honest, and has adopted the proof within its own bounds. A follower hears only its upstreams, so it
+//! takes each one's word within a ration.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
+use kestrel_link::Link;
 use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::env::Env;
+use kestrel_link::rate_limiter::RateLimiter;
+use kestrel_link::time::ms;
 use kestrel_shred::PublicKey;
 
 use crate::equivocation::Accusation;
@@ -14,12 +19,20 @@ use crate::equivocation::Accusation;
 /// How many of each peer's latest offers count. Each answer to a poll has the latest proof that the node lacks.
 const OFFERS_PER_PEER: usize = 16;
 
+/// An upstream's word counts for 1,024 proofs, and one more every ten minutes.
+const UPSTREAM_COST: Duration = ms(600_000);
+const UPSTREAM_BURST: Duration = UPSTREAM_COST.saturating_mul(1023);
+
+/// So many keys have such a ration at a time, since an upstream that is not pinned can change its key.
+const MAX_UPSTREAM_KEYS: usize = 32;
+
 #[derive(Default)]
 pub struct Vouchers {
     offers: BTreeMap<PublicKey, VecDeque<Accusation>>,
     peers: BTreeMap<Accusation, BTreeSet<PublicKey>>,
     /// The stake of those peers when each first made its offer. It spares most offers the exact sum.
     estimates: BTreeMap<Accusation, u128>,
+    upstreams: BTreeMap<PublicKey, RateLimiter>,
 }
 
 fn stake(env: &Env, key: &PublicKey) -> u128 {
@@ -28,8 +41,29 @@ fn stake(env: &Env, key: &PublicKey) -> u128 {
 }
 
 impl Vouchers {
-    /// Notes that `from` has offered a proof, and returns whether members with over a third of the stake have.
-    pub fn add(&mut self, env: &Env, from: ValidatorIndex, accusation: Accusation) -> bool {
+    /// Notes that `from` has offered a proof, and returns whether that is enough.
+    pub fn add(&mut self, link: &Link, from: ValidatorIndex, accusation: Accusation) -> bool {
+        self.add_member(&link.env, from, accusation) || self.charge_upstream(link, from)
+    }
+
+    fn charge_upstream(&mut self, Link { env, out, .. }: &Link, from: ValidatorIndex) -> bool {
+        let is_upstream = out.upstreams.iter().flatten().any(|&it| it == from);
+        let key = match from.is_guest() {
+            true => out.guests().get(from).map(|guest| guest.key),
+            false => Some(*env.cluster.key(from)),
+        };
+        key.filter(|_| is_upstream).is_some_and(|key| {
+            (self.upstreams.len() < MAX_UPSTREAM_KEYS || self.upstreams.contains_key(&key))
+                && self.upstreams.entry(key).or_default().admit(
+                    env.now,
+                    UPSTREAM_COST,
+                    UPSTREAM_BURST,
+                )
+        })
+    }
+
+    /// Returns whether members with over a third of the stake have now offered the proof.
+    fn add_member(&mut self, env: &Env, from: ValidatorIndex, accusation: Accusation) -> bool {
         let Some(&peer) = (!from.is_guest()).then(|| env.cluster.key(from)) else { return false };
         let offers = self.offers.entry(peer).or_default();
         offers.retain(|&it| it != accusation);
@@ -62,6 +96,7 @@ impl Vouchers {
 
     /// Forgets the offers of the peers that have no stake now.
     pub fn sweep(&mut self, env: &Env) {
+        self.upstreams.retain(|_, spent| !spent.backlog(env.now).is_zero());
         for (peer, offers) in
             Vec::from_iter(self.offers.extract_if(.., |it, _| stake(env, it) == 0))
         {

@@ -148,7 +148,17 @@ impl WitnessLog {
             let held_up = Vec::from_iter(self.untaken.iter().map(|it| it.header().slot));
             held_up.into_iter().for_each(|slot| self.report(out, slot));
         }
-        for witness in self.failed.drain(..self.failed.len().min(RETRIES_PER_SWEEP)) {
+        self.retry(out, RETRIES_PER_SWEEP);
+    }
+
+    /// Gives the store every witness that waits for it.
+    pub fn write_all(&mut self, out: &mut Actions) {
+        self.failed.append(&mut self.untaken);
+        self.retry(out, usize::MAX);
+    }
+
+    fn retry(&mut self, out: &mut Actions, most: usize) {
+        for witness in self.failed.drain(..self.failed.len().min(most)) {
             self.queued.push_back(witness.clone());
             out.write(Write::Witness(witness));
         }

@@ -14,6 +14,7 @@ use kestrel_shred::{
     BlockId, BlockRef, EquivocationProof, Half, PublicKey, Set, SetId, SignedHeader, Slot, Witness,
 };
 
+use crate::equivocation::Accusation;
 use crate::equivocation::comparison::{Comparison, SlotEvidence};
 use crate::equivocation::leaders::StoredLeader;
 use crate::io::storage::StoreReader;
@@ -40,6 +41,8 @@ pub enum Lookup {
     Leader(EquivocationProof),
     /// Who led these slots, whose proofs a start has found.
     Leaders(Vec<Slot>),
+    /// Which of those proofs are weak.
+    Weak(Vec<Accusation>),
     /// A stored proof that was told as unconfirmed, and who led its slot.
     Review(Slot, PublicKey),
     /// How the stored versions of a slot and these witnesses of it compare with each other (E1).
@@ -69,6 +72,7 @@ pub enum Found {
     /// The same for a half that the store lacks, and that conflicts with nothing that it could read.
     NoConflict(Half, StoredLeader),
     Leaders(Vec<(Slot, StoredLeader)>),
+    Weak(Vec<Accusation>),
     Review(Option<(EquivocationProof, StoredLeader)>),
     Versions(Comparison),
     LastWitnessed(Option<Slot>),
@@ -120,6 +124,7 @@ impl Query {
             Lookup::Proof(..)
             | Lookup::Leader(_)
             | Lookup::Leaders(_)
+            | Lookup::Weak(_)
             | Lookup::Review(..)
             | Lookup::Versions(..)
             | Lookup::LastWitnessed(_) => None,
@@ -190,6 +195,12 @@ impl Lookup {
             Lookup::Leaders(slots) => Found::Leaders(
                 slots.into_iter().map(|it| (it, StoredLeader::read(store, it))).collect(),
             ),
+            Lookup::Weak(mut proofs) => {
+                proofs.retain(|&(slot, key)| {
+                    store.proof_against(slot, key).is_some_and(|it| it.is_weak())
+                });
+                Found::Weak(proofs)
+            }
             Lookup::Review(slot, signer) => {
                 let proof = store.proof_against(slot, signer);
                 Found::Review(proof.map(|it| (it, StoredLeader::read(store, slot))))

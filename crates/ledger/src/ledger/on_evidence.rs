@@ -10,11 +10,11 @@ use kestrel_broadcast::evidence::spread::{SHOWN_TO, show_headers};
 use kestrel_link::Link;
 use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::outcome::DropReason;
-use kestrel_shred::{BlockRef, Shred, SignedHeader, Slot, Witness};
+use kestrel_shred::{BlockRef, PublicKey, Shred, SignedHeader, Slot, Witness};
 
-use crate::equivocation::Source;
 use crate::equivocation::comparison::Comparison;
 use crate::equivocation::leaders::StoredLeader;
+use crate::equivocation::{Accusation, Source};
 use crate::io::query::{Lookup, Query};
 use crate::ledger::Ledger;
 
@@ -115,15 +115,38 @@ impl Ledger {
         let (slot, signer) = (header.slot, header.signer);
         let leader = self.leader_by(link, slot, stored).unwrap_or_default();
         let has_led = self.has_led(link, (slot, signer), stored);
-        if leader
-            .map_or_else(|| link.env.cluster.may_lead(slot, &signer), |leader| leader == signer)
-            && !self.equivocations.holds((slot, signer))
-            && self.witnesses.ration.admit(link, from, header, has_led)
+        let payer = match leader {
+            Some(leader) => (leader == signer).then_some(signer),
+            None if awaits_epoch(link, slot) => self.payer_without_epoch(link, from, signer),
+            None => link.env.cluster.may_lead(slot, &signer).then_some(signer),
+        };
+        if let Some(payer) = payer
+            && !self.equivocations.holds_strong((slot, signer))
+            && self.witnesses.ration.admit(link, from, header, payer, has_led)
         {
             self.witnesses.keep_untaken(&mut self.out, shred.clone());
             self.witnesses.write_untaken(&mut self.out, &self.equivocations);
             self.compare_witnessed(broadcast, slot, 0);
         }
+    }
+
+    /// Whose ration pays for a set that has come before its epoch. That epoch may add its signer. But keys are free, so
+    /// the sender pays for a key without stake, and the node itself for its upstreams.
+    fn payer_without_epoch(
+        &self,
+        link: &Link,
+        from: ValidatorIndex,
+        signer: PublicKey,
+    ) -> Option<PublicKey> {
+        let sender = (!from.is_guest()).then(|| *link.env.cluster.key(from));
+        let staked = [signer].into_iter().chain(sender).find(|&it| self.has_stake(link, it));
+        staked.or(link
+            .out
+            .upstreams
+            .iter()
+            .flatten()
+            .any(|&it| it == from)
+            .then_some(link.env.public_key))
     }
 
     /// Keeps a shred that the broadcast has shown on.
@@ -146,19 +169,34 @@ impl Ledger {
     fn may_conflict_with_store(&self, link: &Link, header: &SignedHeader) -> bool {
         let slot = header.slot;
         self.has_stored_version(slot)
-            && !self.equivocations.has(slot)
+            && !self.equivocations.is_settled(slot)
             && self.known_leader(link, slot).is_none_or(|leader| leader == header.signer)
-            && !self.awaits_leader(link, slot)
+            && !self.awaits_leader(link, (slot, header.signer), StoredLeader::UNASKED)
     }
 
-    /// Whether the shreds of `slot` may merely have outrun its opening. A proof is kept for ever, so none is made
-    /// while the client may be about to name another leader.
-    fn awaits_leader(&self, link: &Link, slot: Slot) -> bool {
+    /// Whether the shreds of `slot` may merely have outrun its epoch or its opening. A proof is kept for ever, so none is
+    /// made while the client may be about to name another leader.
+    fn awaits_leader(&self, link: &Link, (slot, signer): Accusation, stored: StoredLeader) -> bool {
         let Link { env, .. } = link;
+        if self.is_before_epoch(link, (slot, signer), stored) {
+            return true;
+        }
         env.awaits_opening(slot)
             && !self.forks.is_final(slot)
             && env.signer(slot).is_err()
             && self.witnesses.ration.first_admitted(slot).is_some_and(|at| env.now < at + OLD_AFTER)
+    }
+
+    /// Whether only an epoch that has yet to come can say whether the witnesses of this signer count.
+    fn is_before_epoch(
+        &self,
+        link: &Link,
+        (slot, signer): Accusation,
+        stored: StoredLeader,
+    ) -> bool {
+        awaits_epoch(link, slot)
+            && self.forks.in_slots(slot..=slot).all(|it| it.signer != signer)
+            && self.leader_by(link, slot, stored) == Ok(None)
     }
 
     /// Whether `header` ends a block that this node holds or has lately held.
@@ -205,7 +243,7 @@ impl Ledger {
     ) {
         if self.may_have_rivals(broadcast, block.slot) {
             self.compare(broadcast, block.slot, SHOWN_TO);
-        } else if !self.equivocations.has(block.slot) {
+        } else if !self.equivocations.is_settled(block.slot) {
             broadcast.show(link, block);
         }
     }
@@ -263,7 +301,7 @@ impl Ledger {
         for slot in self.versions.take_put_off(&mut link.out.rng) {
             self.compare(broadcast, slot, 0);
         }
-        if let Some(slot) = self.versions.next_turn(|slot| self.equivocations.has(slot)) {
+        if let Some(slot) = self.versions.next_turn(|slot| self.equivocations.is_settled(slot)) {
             self.compare(broadcast, slot, 1);
         }
         self.versions.begin_older_turn(&mut self.out);
@@ -296,7 +334,7 @@ impl Ledger {
     }
 
     pub(super) fn compare(&mut self, broadcast: &Broadcast, slot: Slot, peers: usize) {
-        if !self.equivocations.has(slot) {
+        if !self.equivocations.is_settled(slot) {
             self.versions.compare(slot, peers);
             self.compare_next(broadcast);
         }
@@ -315,7 +353,7 @@ impl Ledger {
         }
         for proof in proofs {
             // A proof that is refused for another reason is made again when its witness has its turn.
-            if self.awaits_leader(link, slot)
+            if self.awaits_leader(link, (slot, proof.signer()), stored)
                 || self.consider(link, broadcast, Source::Own, proof.clone(), stored)
                     == Err(DropReason::OverBudget)
             {
@@ -353,4 +391,8 @@ impl Ledger {
         show_headers(&link.env, &mut link.out, run_ends, peers);
         self.compare_next(broadcast);
     }
+}
+
+fn awaits_epoch(link: &Link, slot: Slot) -> bool {
+    !(link.env.cluster.governs(slot) || link.env.cluster.has_forgotten(slot))
 }

@@ -59,7 +59,8 @@ impl Ledger {
         {
             return;
         }
-        let lacking = listed.iter().filter(|&&slot| slot >= start && !self.equivocations.has(slot));
+        let lacking =
+            listed.iter().filter(|&&slot| slot >= start && !self.equivocations.is_settled(slot));
         if let Some(&from) = out.rng.choice(Vec::from_iter(lacking)) {
             let (nonce, proofs) = (out.nonce(env), self.equivocations.page(out, from));
             out.send_message(env, peer, &Message::Request(nonce, Request::Status { from, proofs }));
@@ -139,7 +140,9 @@ impl Ledger {
     /// Whether the store may hold another version of `block`'s slot, for which there is no proof.
     fn may_hold_rival_of(&self, block: BlockRef) -> bool {
         let is_held = self.forks.holds(block) || self.forks[block.slot].root() == Some(block);
-        !is_held && self.has_stored_version(block.slot) && !self.equivocations.has(block.slot)
+        !is_held
+            && self.has_stored_version(block.slot)
+            && !self.equivocations.is_settled(block.slot)
     }
 
     /// Handles the answer to an `Action::Query`.
@@ -167,6 +170,9 @@ impl Ledger {
             }
             Found::Review(read) => self.handle_review(link, read),
             Found::Leaders(leaders) => self.handle_recalled_leaders(link, leaders),
+            Found::Weak(proofs) => {
+                proofs.into_iter().for_each(|it| self.equivocations.recall_weak(it))
+            }
             Found::Versions(comparison) => self.handle_comparison(link, broadcast, comparison),
             Found::LastWitnessed(slot) => self.handle_older_witness(broadcast, slot),
         }

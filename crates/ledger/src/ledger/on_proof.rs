@@ -61,7 +61,7 @@ impl Ledger {
     }
 
     /// Whether any epoch that the node holds gives `key` stake.
-    fn has_stake(&self, link: &Link, key: PublicKey) -> bool {
+    pub(super) fn has_stake(&self, link: &Link, key: PublicKey) -> bool {
         let cluster = &link.env.cluster;
         let Some(index) = cluster.index_of(&key) else { return false };
         cluster.epochs().iter().any(|it| it.member(index).is_some_and(|member| member.stake > 0))
@@ -79,13 +79,18 @@ impl Ledger {
         let (slot, signer, schedule) = (proof.slot(), proof.signer(), link.env.schedule());
         // If the store cannot tell now, the proof is offered or made again.
         let leader = self.leader_by(link, slot, stored).or(Err(DropReason::NoEpoch))?;
-        if self.equivocations.holds((slot, signer)) {
+        let is_held = self.equivocations.holds((slot, signer));
+        if self.equivocations.holds_strong((slot, signer)) {
+            return Ok(());
+        } else if is_held && proof.is_weak() {
+            self.keep_shreds(link, broadcast, source, &proof, stored);
             return Ok(());
         } else if leader.is_some_and(|leader| leader != signer) {
             return Err(DropReason::NotLeader);
         } else if leader.is_none()
+            && !is_held
             && !self.has_stake(link, signer)
-            && !self.equivocations.is_vouched_for(&link.env, source, (slot, signer))
+            && !self.equivocations.is_vouched_for(link, source, (slot, signer))
         {
             return Err(DropReason::NoEpoch);
         } else if self.is_surplus(link, &proof, stored) {
@@ -103,27 +108,41 @@ impl Ledger {
             (&mut *link, &mut self.equivocations);
         if let Err(why) = equivocations.check(env, out, signatures, source, &proof, is_rationed) {
             // The peer may be the signer, which will not send the proof again.
-            if let (DropReason::OverBudget, Source::Peer(from)) = (why, source) {
-                for shred in proof.shreds() {
-                    self.keep_rationed(link, broadcast, from, shred, stored);
-                }
+            if why == DropReason::OverBudget {
+                self.keep_shreds(link, broadcast, source, &proof, stored);
             }
             return Err(why);
         }
         if source != Source::Broadcast {
             push(env, out, &proof);
         }
-        if leader.is_some() {
+        if leader.is_some() && !proof.is_weak() {
             broadcast.have_proof(slot);
         }
         equivocations.unnoted.extend(needs_note.then_some((slot, signer)));
         equivocations.adopt(
             env,
             &mut self.out,
-            HeldProof { proof, leader_confirmed: leader.is_some() },
+            HeldProof { proof: proof.clone(), leader_confirmed: leader.is_some() },
             is_rationed,
         );
+        self.keep_shreds(link, broadcast, source, &proof, stored);
         Ok(())
+    }
+
+    /// Keeps the shreds of a peer's proof as witnesses, unless a proof that is not weak makes them needless.
+    fn keep_shreds(
+        &mut self,
+        link: &mut Link,
+        broadcast: &Broadcast,
+        source: Source,
+        proof: &EquivocationProof,
+        stored: StoredLeader,
+    ) {
+        let Source::Peer(from) = source else { return };
+        for shred in proof.shreds() {
+            self.keep_rationed(link, broadcast, from, shred, stored);
+        }
     }
 
     /// Handles a proof of which a peer has sent both halves.
@@ -135,7 +154,7 @@ impl Ledger {
         proof: EquivocationProof,
     ) -> Result<(), DropReason> {
         match self.known_leader(link, proof.slot()) {
-            _ if self.equivocations.holds((proof.slot(), proof.signer())) => Ok(()),
+            _ if self.equivocations.holds_strong((proof.slot(), proof.signer())) => Ok(()),
             Some(_) if !self.is_surplus(link, &proof, StoredLeader::UNASKED) => {
                 self.consider(link, broadcast, Source::Peer(from), proof, StoredLeader::UNASKED)
             }
@@ -160,7 +179,8 @@ impl Ledger {
         }
     }
 
-    /// Takes in the proofs that a start has found, and asks the store about the leaders that only it may know.
+    /// Takes in the proofs that a start has found, and asks the store about the leaders that only it may know, and
+    /// which proofs are weak.
     pub(super) fn recall_proofs(
         &mut self,
         link: &Link,
@@ -168,7 +188,7 @@ impl Ledger {
         proofs: Vec<Accusation>,
     ) {
         let mut unknown = Vec::new();
-        for (slot, signer) in proofs {
+        for &(slot, signer) in &proofs {
             let leader = self.known_leader(link, slot);
             self.equivocations.insert((slot, signer), leader == Some(signer));
             if leader == Some(signer) {
@@ -178,6 +198,9 @@ impl Ledger {
         }
         for slots in unknown.chunks(LEADERS_PER_QUERY) {
             self.out.query(Query::own(Lookup::Leaders(slots.into())));
+        }
+        for proofs in proofs.rchunks(LEADERS_PER_QUERY) {
+            self.out.query(Query::own(Lookup::Weak(proofs.into())));
         }
     }
 
@@ -236,6 +259,12 @@ impl Ledger {
             let ticket = broadcast.server.admit_unasked(&link.out, peer);
             self.out.look_up(ticket, Lookup::Proof(slot, signer));
         }
+    }
+
+    /// Gives the store all the evidence that waits in memory, since the node is about to stop.
+    pub fn save_evidence(&mut self) {
+        self.equivocations.write_all(&mut self.out);
+        self.witnesses.write_all(&mut self.out);
     }
 
     /// Whether who led a slot is known only for as long as its opening or its epoch is remembered.

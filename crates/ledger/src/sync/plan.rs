@@ -4,6 +4,7 @@
 //! asked for, what held blocks and peers have named, and last the history. Where the headers of a wanted block are
 //! known, its parent is wanted too, so that ancestors do not cost a round trip each.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use kestrel_broadcast::fetch::{
@@ -242,7 +243,13 @@ impl Planner<'_> {
     /// The blocks that only a peer or a held block has named. Any of them may not exist. They are shuffled, so that
     /// none is always first to use the limited request rate.
     fn unnamed(&self, rng: &mut fastrand::Rng) -> Vec<(BlockRef, Trust, Option<Reason>)> {
-        let backed = Vec::from_iter(self.wants.lacking_of_proposals(self.forks));
+        let slots = BTreeSet::from_iter(
+            self.wants.iter().map(|it| it.0.slot).filter(|&it| self.equivocations.has(it)),
+        );
+        let favourites = slots
+            .into_iter()
+            .filter_map(|it| self.forks[it].favourite(it, self.env.signer(it).ok()?));
+        let backed = Vec::from_iter(self.wants.lacking_of_proposals(self.forks).chain(favourites));
         let trust = |block: BlockRef, reason| match reason {
             Reason::Ancestor if backed.contains(&block) => Trust::Backed,
             // A slot has one such block at most, so this adds one version for each slot.

@@ -136,6 +136,9 @@ impl<H: Host> Core<H> {
         if self.protocol.next_deadline() <= self.now {
             self.protocol.tick(self.now);
         }
+        if let (false, Layers::Full(protocol)) = (self.running, &mut self.protocol) {
+            protocol.save_evidence();
+        }
         self.drain();
     }
 

@@ -22,6 +22,11 @@ impl Protocol {
         self.ledger.handle_damaged_proof(&self.broadcast, slot, signer);
     }
 
+    /// Asks to write the proofs and witnesses that still wait for their turn. Call this before closing the store.
+    pub fn save_evidence(&mut self) {
+        self.ledger.save_evidence();
+    }
+
     /// Takes back the set of a [`Write::BulkSet`] for which the store has no room now, in place of that write's
     /// result. This is no fault, and the set is offered again. The store `is_stuck` if its archive fails.
     pub fn handle_no_room(&mut self, now: Time, set: Set, is_stuck: bool) {

@@ -314,7 +314,6 @@ fn passed_behind_seventeen_thousand() -> (Net, BlockRef, BlockRef) {
 
 // Bug 216.
 #[test]
-#[should_panic(expected = "the root has no outcome")]
 fn a_wrong_root_is_refused_although_seventeen_thousand_were_named_after_it() {
     let (net, wrong, _) = passed_behind_seventeen_thousand();
     assert!(net.nodes[6].saw(&Event::RootRefused(wrong)), "the root has no outcome");

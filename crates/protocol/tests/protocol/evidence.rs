@@ -277,7 +277,6 @@ fn a_proof_that_the_ration_has_put_off_is_made_again() {
 
 // Bug 881.
 #[test]
-#[should_panic(expected = "both shreds are of one version")]
 fn a_proof_that_its_signer_has_given_two_shreds_of_one_version_is_replaced_by_a_better_one() {
     let mut net = cluster(ScheduleKind::Clock, true, 1);
     let versions = versions(&net, 1, [4, 4], 0);
@@ -292,9 +291,83 @@ fn a_proof_that_its_signer_has_given_two_shreds_of_one_version_is_replaced_by_a_
     assert!(is_proved(&mut net, &versions), "both shreds are of one version");
 }
 
+// Bug 881.
+#[test]
+fn a_planted_proof_gives_way_after_a_restart_and_at_a_node_that_was_away_and_is_told_once() {
+    let mut net = cluster(ScheduleKind::Clock, true, 1);
+    let versions = versions(&net, 1, [4, 4], 0);
+    net.run_to_slot(1);
+    let half = Shown::Half(Box::new(*versions[1][3].header()), versions[0][0].header().id());
+    net.inject(HOSTILE, 1, Message::Shown(half).encode());
+    [0, 3].into_iter().for_each(|set| send(&mut net, 1, Route::Evidence, &versions[0][set]));
+    net.run(30_000);
+    assert!(proofs(&mut net, 1).iter().all(|it| it.as_ref().unwrap().is_weak()));
+    HONEST.into_iter().for_each(|node| net.restart(node, net.nodes[node].disk.clone()));
+    net.nodes[3].linked = false;
+    net.run(10);
+    send(&mut net, 2, Route::Evidence, &versions[1][3]);
+    net.run(5000);
+    net.nodes[3].linked = true;
+    net.run(30_000);
+    assert!(is_proved(&mut net, &versions));
+    assert!(
+        net.nodes.iter().all(|it| it.when(|it| matches!(it, Event::Equivocation(_))).is_none())
+    );
+}
+
+// Bug 1110.
+#[test]
+fn a_stop_saves_the_witnesses_and_proofs_that_wait_for_a_slow_disk() {
+    let mut net = cluster(ScheduleKind::Clock, true, 1);
+    net.run_to_slot(300);
+    (net.nodes[1].linked, net.nodes[1].stalled) = (false, Some(Vec::new()));
+    for slot in (1..100).step_by(2) {
+        let sets = sign(&net, HOSTILE, slot, None, b"late");
+        send(&mut net, 1, Route::LATER_WAVE, &sets[0]);
+    }
+    (101..120).step_by(2).for_each(|slot| send_proof(&mut net, 1, HOSTILE, slot));
+    net.with(1, |protocol, _| protocol.save_evidence());
+    let Node { stalled, disk, .. } = &mut net.nodes[1];
+    stalled.take().unwrap().into_iter().for_each(|write| disk.apply(write).unwrap());
+    assert!((1..100).step_by(2).all(|slot| disk.witnesses(Slot(slot)).len() == 1));
+    assert_eq!(disk.recovered().proofs.len(), 10);
+}
+
 // Bug 882.
 #[test]
-#[should_panic(expected = "the first version left no witness")]
+fn a_leader_that_a_late_epoch_adds_is_convicted_by_what_came_before_a_restart() {
+    const NEWCOMER: usize = 9;
+    let mut net = Net::until(0, 4);
+    for block in [b"a", b"b"] {
+        let sets = sign(&net, NEWCOMER, 1, None, block);
+        send(&mut net, 1, Route::LATER_WAVE, &sets[0]);
+        net.run(10_000);
+        net.restart(1, net.nodes[1].disk.clone());
+    }
+    net.run(10_000);
+    assert!(net.nodes.iter().all(|it| it.disk.recovered().proofs.is_empty()));
+    let mut next = EpochSpec::new(onward(1), net.cluster.epochs()[0].spec().validators.clone());
+    next.validators.push(validator(NEWCOMER, 1));
+    next.leaders = vec![key(NEWCOMER).public()];
+    (0..4).for_each(|node| net.with(node, |it, now| it.add_epoch(now, next.clone())).unwrap());
+    net.run(10_000);
+    assert!(net.nodes.iter().all(|it| it.disk.recovered().proofs.len() == 1));
+}
+
+// Bug 882.
+#[test]
+fn made_up_keys_share_their_senders_ration_of_witnesses_without_an_epoch() {
+    let mut net = Net::until(0, 4);
+    for nth in 10..400 {
+        let sets = sign(&net, nth, nth as u64, None, b"made up");
+        send(&mut net, 1, Route::LATER_WAVE, &sets[0]);
+        net.run(20);
+    }
+    assert_eq!(net.nodes[1].disk.recovered().witnessed.len(), 256);
+}
+
+// Bug 882.
+#[test]
 fn a_version_that_comes_before_its_epoch_survives_a_restart() {
     let mut net = Net::until(0, 4);
     let versions = versions(&net, 1, [1, 1], 0);
@@ -335,7 +408,6 @@ fn a_node_without_a_slots_epoch_takes_its_proof_from_over_a_third_of_the_stake_a
 
 // Bug 80.
 #[test]
-#[should_panic(expected = "no member vouches to a follower")]
 fn a_follower_without_a_slots_epoch_takes_its_proof() {
     const LEAVER: usize = 9;
     let mut net = Net::until(0, 4);
@@ -395,9 +467,9 @@ fn four_more_versions_do_not_keep_out_the_parent_of_an_honest_block() {
 
 // Bug 728.
 #[test]
-#[should_panic(expected = "the earlier slot has no room")]
 fn nor_do_those_of_two_blocks_in_a_row_keep_out_its_grandparent() {
     assert!(is_connected_despite_four_more_versions(&[1, 3]), "the earlier slot has no room");
+    assert!(is_connected_despite_four_more_versions(&[1, 3, 5, 7]));
 }
 
 // Bug 86.

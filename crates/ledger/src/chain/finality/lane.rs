@@ -5,13 +5,14 @@
 //! What peers lack proves nothing: they may be busy, have lost their disks, or have left the validators.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
 
 use kestrel_link::io::env::Env;
 use kestrel_link::time::Time;
 use kestrel_shred::{BlockRef, Lanes, Slot};
 
 use crate::chain::finality::probes::Probes;
-use crate::chain::forks::{LaneForks, Trace};
+use crate::chain::forks::{LaneForks, Trace, first_of};
 use crate::chain::trail::{NamedRoot, Trail};
 use crate::io::action::Event;
 use crate::io::actions::Actions;
@@ -21,9 +22,6 @@ use crate::io::storage::WriteFailed;
 /// The most roots that may wait for their blocks or for the disk. Beyond this the oldest is
 /// displaced, since writing a later root makes its ancestors durable too.
 const MAX_WAITING: usize = 256;
-/// The most displaced roots that are remembered: nearly two hours' worth, which lanes share.
-/// Beyond this the oldest is forgotten.
-const MAX_DISPLACED: usize = 16_384;
 
 /// When the client named a root.
 #[derive(Clone, Copy)]
@@ -37,7 +35,8 @@ struct Naming {
 pub struct LaneFinality {
     /// The roots that the client has named and that are not durable yet.
     waiting: BTreeMap<BlockRef, Naming>,
-    /// The roots that later ones have pushed out of `waiting`.
+    /// The roots that later ones have pushed out of `waiting`. Each is owed an outcome, so none is forgotten. Like the
+    /// held blocks they grow while the node is behind, so no step of catching up may look at them all.
     displaced: BTreeMap<BlockRef, Naming>,
     calls: u64,
     /// The root that is fetched. It is kept apart from the others, so that no number of them can push it out.
@@ -169,9 +168,6 @@ impl LaneFinality {
         if self.waiting.len() > MAX_WAITING {
             self.displaced.extend(self.waiting.pop_first());
         }
-        if self.displaced.len() > MAX_DISPLACED / env.lanes().shares() {
-            self.displaced.pop_first();
-        }
     }
 
     /// Points the trail at the root that was named last, of those that lack a block.
@@ -191,9 +187,13 @@ impl LaneFinality {
             return Vec::new();
         }
         let is_due = |it: &NamedRoot| is_open(forks, it.block) && !self.trail.contains(it.block);
-        let named = self.displaced.iter().chain(&self.waiting);
-        let named = named.map(|(&block, it)| NamedRoot { block, at: it.first_at });
-        self.probes.choose(now, named.filter(is_due)).into_iter().filter(is_due).collect()
+        let before = |end| {
+            [&self.displaced, &self.waiting].map(|roots| {
+                let named = roots.range((Bound::Unbounded, end)).rev();
+                named.map(|(&block, it)| NamedRoot { block, at: it.first_at }).filter(is_due)
+            })
+        };
+        self.probes.choose(now, before).into_iter().filter(is_due).collect()
     }
 
     /// The awaited start, if it is held. It counts as being written.
@@ -268,7 +268,9 @@ impl LaneFinality {
     fn refuse_premade(&mut self, out: &mut Actions, forks: &LaneForks, path: &[BlockRef]) {
         let signed_at = path.iter().filter_map(|block| self.signed.get(block)).max().copied();
         self.signed.retain(|&block, _| forks.may_be_rooted(block));
-        self.refuse_unconnected(out, forks, |_, named_at| Some(named_at) < signed_at);
+        if let Some(signed_at) = signed_at {
+            self.refuse_unconnected(out, forks, Slot(0), |root| root.at < signed_at);
+        }
     }
 
     /// Gives up on the roots that cannot be final if `last` is the latest block that is. `None` stands for genesis.
@@ -278,26 +280,26 @@ impl LaneFinality {
         forks: &LaneForks,
         last: Option<BlockRef>,
     ) {
-        let slot = last.map(|last| last.slot);
-        self.refuse_unconnected(out, forks, |root, _| {
-            Some(root) != last && Some(root.slot) >= slot
-        });
+        let from = last.map_or(Slot(0), |last| last.slot);
+        self.refuse_unconnected(out, forks, from, |root| Some(root.block) != last);
     }
 
-    /// Gives up on the roots that `is_wrong` picks, among those that are being fetched. Only another start
-    /// replaces a start.
+    /// Gives up on the roots that `is_wrong` picks, among those `from` a slot on that are being fetched. Only another
+    /// start replaces a start.
     fn refuse_unconnected(
         &mut self,
         out: &mut Actions,
         forks: &LaneForks,
-        is_wrong: impl Fn(BlockRef, Time) -> bool,
+        from: Slot,
+        is_wrong: impl Fn(&NamedRoot) -> bool,
     ) {
         let is_fetched =
             |root| !forks.is_connected(Some(root)) && forks.awaited_start() != Some(root);
-        let named = self.displaced.iter().chain(&self.waiting);
+        let named = self.displaced.range(first_of(from)..).chain(&self.waiting);
         let named =
             named.map(|(&block, it)| NamedRoot { block, at: it.first_at }).chain(self.target);
-        let wrong = named.filter(|it| is_wrong(it.block, it.at) && is_fetched(it.block));
+        let wrong =
+            named.filter(|it| it.block.slot >= from && is_wrong(it) && is_fetched(it.block));
         Vec::from_iter(wrong.map(|it| it.block))
             .into_iter()
             .for_each(|root| self.refuse(out, root));

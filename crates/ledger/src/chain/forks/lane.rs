@@ -10,10 +10,13 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 
-use kestrel_shred::{BlockId, BlockInfo, BlockRef, Lane, Lanes, Slot};
+use kestrel_shred::{BlockId, BlockInfo, BlockRef, Lane, Lanes, PublicKey, Slot};
 
 use crate::chain::forks::tree::Tree;
 use crate::io::storage::{Dropped, Recovered};
+
+/// The slots that are built on a version are counted up to this number, which bounds the work.
+const MOST_SUPPORT: usize = 256;
 
 /// How many losers are remembered after the root has passed their slots. A read or write that was
 /// under way may still name one, and it must not be mistaken for a rooted block.
@@ -254,6 +257,23 @@ impl LaneForks {
     /// Whether `block` is the parent of a block that is the only one held in its slot.
     pub fn has_undisputed_child(&self, block: BlockRef) -> bool {
         self.blocks.children(Some(block)).any(|child| self.versions(child.slot) == 1)
+    }
+
+    /// The version of `slot` on which other keys than `leader` have built in over half as many slots again as on any
+    /// other. Each new favourite takes that many more blocks, so a slot can have only a dozen.
+    pub fn favourite(&self, slot: Slot, leader: PublicKey) -> Option<BlockRef> {
+        let support = |version| {
+            let descendants = self.blocks.descendants(version).filter(|it| it.signer != leader);
+            let mut last = slot;
+            let slots = descendants
+                .filter(|it| std::mem::replace(&mut last, it.block.slot) != it.block.slot);
+            slots.take(MOST_SUPPORT).count()
+        };
+        let mut versions =
+            Vec::from_iter(self.blocks.parents_in(slot).into_iter().map(|it| (support(it), it)));
+        versions.sort_unstable();
+        let (most, version) = versions.pop()?;
+        (2 * most > 3 * versions.pop().map_or(0, |it| it.0)).then_some(version)
     }
 
     /// The blocks of these slots.

@@ -62,10 +62,26 @@ impl Tree {
         from_parent.take_while(move |link| link.0 == parent).map(|link| link.1)
     }
 
+    /// The versions of `slot` that have a child.
+    pub(super) fn parents_in(&self, slot: Slot) -> BTreeSet<BlockRef> {
+        let from_slot = self.links.range((Some(first_of(slot)), first_of(Slot(0)))..);
+        from_slot.map_while(|link| link.0.filter(|parent| parent.slot == slot)).collect()
+    }
+
     /// These blocks and their held descendants, in slot order.
-    pub(super) fn with_descendants(&self, mut blocks: BTreeSet<BlockRef>) -> Vec<BlockRef> {
-        let next = || blocks.pop_first().inspect(|&it| blocks.extend(self.children(Some(it))));
-        std::iter::from_fn(next).collect()
+    pub(super) fn with_descendants(&self, blocks: BTreeSet<BlockRef>) -> Vec<BlockRef> {
+        self.walk_from(blocks).collect()
+    }
+
+    /// The held descendants of `block`, in slot order.
+    pub(super) fn descendants(&self, block: BlockRef) -> impl Iterator<Item = BlockInfo> {
+        self.walk_from([block].into()).skip(1).filter_map(|it| self.get(it))
+    }
+
+    fn walk_from(&self, mut blocks: BTreeSet<BlockRef>) -> impl Iterator<Item = BlockRef> {
+        std::iter::from_fn(move || {
+            blocks.pop_first().inspect(|&it| blocks.extend(self.children(Some(it))))
+        })
     }
 
     /// The latest of `block` and its ancestors that is not held. The blocks on the way remember it for the next call.

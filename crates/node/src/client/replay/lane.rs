@@ -45,6 +45,53 @@ struct Page {
     next: Option<Slot>,
 }
 
+/// The missing slots after a lane's root, once a replay has left them for later.
+pub(super) struct Gap {
+    reads: Reads,
+    snapshot: Arc<Snapshot>,
+    unread: Option<Slot>,
+    reading: Option<Reply<Page>>,
+    page: VecDeque<TimedEvent>,
+    recent: VecDeque<TimedEvent>,
+    /// Those of them whose blocks have since been told as complete.
+    filled: BTreeSet<Slot>,
+}
+
+impl Gap {
+    pub(super) fn lane(&self) -> Lane {
+        self.snapshot.lane
+    }
+
+    pub(super) fn note_told(&mut self, event: &Event) {
+        if let Event::Complete { info: BlockInfo { block, .. }, .. } = event
+            && self.snapshot.is_in_lane(block.slot)
+            && self.snapshot.judged.contains(&block.slot)
+        {
+            self.filled.insert(block.slot);
+        }
+    }
+
+    pub(super) async fn next(&mut self) -> Result<Option<TimedEvent>, Error> {
+        loop {
+            if self.unread.is_none() {
+                self.page.append(&mut self.recent);
+            }
+            while let Some(timed) = self.page.pop_front() {
+                if matches!(timed.event, Event::Missing(slot) if !self.filled.contains(&slot)) {
+                    return Ok(Some(timed));
+                }
+            }
+            let (Some(first), snapshot) = (self.unread, self.snapshot.clone()) else {
+                return Ok(None);
+            };
+            let read = move |reader: &Reader| snapshot.page(reader, first, true);
+            let page = self.reading.get_or_insert_with(|| self.reads.start(read)).await;
+            self.reading = None;
+            Page { events: self.page, next: self.unread, .. } = page?;
+        }
+    }
+}
+
 /// The node's state at the instant that a subscription began.
 pub(crate) struct Snapshot {
     lane: Lane,
@@ -112,7 +159,7 @@ impl Snapshot {
     }
 
     /// Reconstructs the events of some slots from `first` on, leaving out those that are remembered.
-    fn page(&self, reader: &Reader, first: Slot) -> Result<Page, Error> {
+    fn page(&self, reader: &Reader, first: Slot, with_missing: bool) -> Result<Page, Error> {
         let (root, len) = (self.forks.root.map(|root| root.slot), self.page_len);
         let mut chain = reader.lane_chain(first.max(self.from), len + 1)?;
         chain.retain(|info| Some(info.block.slot) <= root);
@@ -125,7 +172,7 @@ impl Snapshot {
         proofs.retain(|&(slot, _)| self.is_in_lane(slot));
         let proven = proofs.chunk_by(|a, b| a.0 == b.0).map(|proofs| proofs[0].0);
         let proven = Vec::from_iter(proven.filter(|&slot| slot >= first).take(len + 1));
-        let judged = self.judged_from(first, len + 1);
+        let judged = self.judged_from(first, if with_missing { len + 1 } else { 0 });
         let rooted = Vec::from_iter(chain.iter().map(|info| info.block.slot));
         let forks = self.forks.blocks.chunk_by(|a, b| a.info.block.slot == b.info.block.slot);
         let forked = forks.map(|forks| forks[0].info.block.slot);
@@ -294,9 +341,10 @@ pub(crate) struct Replay {
     late: VecDeque<Slot>,
     /// What the subscriber is yet to be told in [`Error::Forgotten`].
     whole_from: Option<Slot>,
-    /// From this slot on the lane has no block. It is `None` unless there are other replays, and all that is remembered of
-    /// this lane is missing slots.
+    /// The slot after the lane's root, if there are other replays.
     gap_from: Option<Slot>,
+    /// Whether the unread missing slots have been left to a [`Gap`].
+    has_left_gap: bool,
 }
 
 impl Replay {
@@ -314,8 +362,6 @@ impl Replay {
         // So the slots are walked only as far as the root, or as the node takes shreds.
         let after_root = forks.root.map_or(Slot(0), |root| root.slot.next());
         let end = schedule.latest_possible(now).map_or(Slot(0), Slot::next).max(after_root);
-        let after_forks = forks.blocks.last().map_or(after_root, |it| it.info.block.slot.next());
-        let is_quiet = recent.iter().all(|timed| matches!(timed.event, Event::Missing(_)));
         let remembered = HashSet::from_iter(recent.iter().flat_map(|timed| facts(&timed.event)));
         let mut verdicts = source.verdicts[lane].since(from);
         let (mut late, whole_from) = (std::mem::take(&mut verdicts.late), verdicts.whole_from);
@@ -347,12 +393,9 @@ impl Replay {
             dropped,
             late: late.into(),
             whole_from,
-            gap_from: (source.replays > 1 && is_quiet).then_some(after_forks),
+            gap_from: (source.replays > 1).then_some(after_root),
+            has_left_gap: false,
         }
-    }
-
-    pub(super) fn lane(&self) -> Lane {
-        self.snapshot.lane
     }
 
     /// The memory that its copies of the forks and the verdicts take.
@@ -366,12 +409,26 @@ impl Replay {
         matches!(*event, Event::Rooted(BlockRef { slot, .. }) | Event::Missing(slot) if slot > self.snapshot.from)
     }
 
-    /// Whether no block follows `event`, which was the last to be given, and the missing slots go on beyond its page.
-    pub(super) fn has_only_a_long_gap_after(&self, event: &Event) -> bool {
-        let is_in_gap = |slot| self.gap_from.is_some_and(|it| slot >= it);
-        self.unread.is_some()
-            && self.is_progress(event)
-            && matches!(*event, Event::Missing(slot) if is_in_gap(slot))
+    /// Leaves the other missing slots for later, if `event` was one after the root and more pages follow.
+    pub(super) fn leave_gap_after(&mut self, event: &Event) -> Option<Gap> {
+        let is_in_gap = matches!(*event, Event::Missing(slot) if slot >= self.gap_from?);
+        if !is_in_gap || self.unread.is_none() || self.has_left_gap {
+            return None;
+        }
+        let is_left = |it: &TimedEvent| matches!(it.event, Event::Missing(slot) if Some(slot) >= self.gap_from);
+        let (page, recent);
+        (page, self.page) = self.page.drain(..).partition(is_left);
+        (recent, self.recent) = self.recent.drain(..).partition(is_left);
+        self.has_left_gap = true;
+        Some(Gap {
+            reads: self.reads.clone(),
+            snapshot: self.snapshot.clone(),
+            unread: self.unread,
+            reading: None,
+            page,
+            recent,
+            filled: BTreeSet::new(),
+        })
     }
 
     /// The next event, or `None` after the last. After an error, the next call tries the same read
@@ -404,8 +461,8 @@ impl Replay {
 
     /// Reads the page that begins at `first`.
     async fn read_page(&mut self, first: Slot) -> Result<Page, Error> {
-        let snapshot = self.snapshot.clone();
-        let read = move |reader: &Reader| snapshot.page(reader, first);
+        let (snapshot, with_missing) = (self.snapshot.clone(), !self.has_left_gap);
+        let read = move |reader: &Reader| snapshot.page(reader, first, with_missing);
         let page = self.reading.get_or_insert_with(|| self.reads.start(read)).await;
         self.reading = None;
         page
@@ -461,7 +518,7 @@ mod tests {
         let mut unread = Some(Slot(0));
         for blocks in blocks.chunks(2 * PAGE) {
             let Page { events: page, next, .. } =
-                snapshot.page(&store.reader(), unread.unwrap()).unwrap();
+                snapshot.page(&store.reader(), unread.unwrap(), true).unwrap();
             assert!(page.into_iter().map(|it| it.event).eq(blocks.iter().copied().map(complete)));
             unread = next;
         }

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use kestrel_protocol::{Event, Protocol, Time};
 use kestrel_shred::{PerLane, PublicKey, Slot};
 
-use crate::client::replay::lane::{Replay, Source};
+use crate::client::replay::lane::{Gap, Replay, Source};
 use crate::client::replay::verdicts::Verdicts;
 use crate::client::subscribers::{Feed, TimedEvent};
 use crate::disk::reads::Reads;
@@ -25,7 +25,7 @@ use crate::error::Error;
 pub(crate) struct Replays {
     /// The first of each has the turn.
     foreground: VecDeque<Replay>,
-    background: VecDeque<Replay>,
+    background: VecDeque<Gap>,
     /// With several replays, the remembered events about the whole node.
     of_node: VecDeque<TimedEvent>,
     /// The next live event, which may have to wait for the rest of its lane's replay.
@@ -64,7 +64,7 @@ impl Replays {
 
     /// The memory that their copies of the forks and the verdicts take.
     pub(crate) fn bytes(&self) -> usize {
-        self.foreground.iter().chain(&self.background).map(Replay::bytes).sum()
+        self.foreground.iter().map(Replay::bytes).sum()
     }
 
     /// The next event, replayed or live. The proofs that have to be left out are added to `owed`.
@@ -78,11 +78,11 @@ impl Replays {
                 self.foreground.pop_front();
                 continue;
             };
-            if replay.has_only_a_long_gap_after(&timed.event) {
-                self.background.extend(self.foreground.pop_front());
-            } else if replay.is_progress(&timed.event) {
+            self.background.extend(replay.leave_gap_after(&timed.event));
+            if replay.is_progress(&timed.event) {
                 self.foreground.rotate_left(1);
             }
+            self.background.iter_mut().for_each(|gap| gap.note_told(&timed.event));
             return Ok(timed);
         }
         if let Some(timed) = self.of_node.pop_front() {
@@ -92,15 +92,16 @@ impl Replays {
             if self.held.is_none() && (self.background.is_empty() || !live.is_empty()) {
                 self.held = Some(live.next().await?);
             }
-            // Above all a root must wait, since the subscriber would resume from there.
-            let ordered = self.held.as_ref().filter(|it| !matches!(it.event, Event::Missing(_)));
+            // A root must wait, since the subscriber would resume from there.
+            let ordered = self.held.as_ref().filter(|it| matches!(it.event, Event::Rooted(_)));
             let lane = ordered.and_then(|it| it.lane);
             let awaited = self.background.iter().position(|it| Some(it.lane()) == lane);
             if let Some(timed) = self.held.take_if(|_| awaited.is_none()) {
+                self.background.iter_mut().for_each(|gap| gap.note_told(&timed.event));
                 return Ok(timed);
             }
             self.background.rotate_left(awaited.unwrap_or(0));
-            if let Some(timed) = self.background[0].next(owed).await? {
+            if let Some(timed) = self.background[0].next().await? {
                 self.background.rotate_left(1);
                 return Ok(timed);
             }

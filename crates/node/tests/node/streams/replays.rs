@@ -99,7 +99,7 @@ fn the_lanes_of_a_replay_take_turns() {
 
 // Bug 813.
 #[test]
-fn the_missing_slots_of_a_dead_lane_hold_back_only_that_lanes_next_block() {
+fn the_missing_slots_of_a_dead_lane_hold_back_only_that_lanes_next_root() {
     let (_rig, node) = under_consensus(2);
     run(async {
         let (dead, mut told) = (node.lane(Lane(0))?, node.subscribe(None).await?);
@@ -116,10 +116,37 @@ fn the_missing_slots_of_a_dead_lane_hold_back_only_that_lanes_next_block() {
         loop {
             match events.next().await? {
                 TimedEvent { event: Event::Missing(slot), .. } => _ = missing.insert(slot.0),
-                TimedEvent { lane: Some(Lane(0)), .. } => break,
+                TimedEvent { lane: Some(Lane(0)), event: Event::Rooted(_), .. } => break,
                 _ => {}
             }
         }
+        assert!(missing.into_iter().eq(1..=3000));
+        Ok(())
+    });
+}
+
+// Bug 1021.
+#[test]
+fn unrooted_blocks_in_a_dead_lane_hold_back_no_other_lanes_root() {
+    let (_rig, node) = under_consensus(2);
+    run(async {
+        let (dead, mut told) = (node.lane(Lane(0))?, node.subscribe(None).await?);
+        open(&dead, 1..=3000).await?;
+        until(&mut told, &Event::Missing(Slot(3000))).await?;
+        node.allow_signing_from(Slot(0)).await?;
+        open(&dead, [3001]).await?;
+        let replayed = dead.publish(Slot(3001), None, vec![1]).await?;
+        let mut events = node.subscribe(Some(Slot(0))).await?;
+        open(&dead, [3002]).await?;
+        let live = dead.publish(Slot(3002), None, vec![1]).await?;
+        let root = decide(&node, 1, 3003).await?;
+        node.status().await?;
+        let seen = until(&mut events, &Event::Rooted(root)).await?;
+        assert!(seen.len() < 100, "a live root waits for {} events", seen.len());
+        assert!([replayed, live].iter().all(|&it| seen.contains(&Event::Connected(it))));
+
+        let mut missing = missing_until(&mut events, decide(&node, 0, 3004).await?).await?;
+        missing.extend((1..=3000).filter(|&it| seen.contains(&Event::Missing(Slot(it)))));
         assert!(missing.into_iter().eq(1..=3000));
         Ok(())
     });
