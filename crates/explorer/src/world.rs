@@ -12,6 +12,7 @@ use kestrel_protocol::{Body, Event, Time, WallOffset};
 use kestrel_shred::{BlockRef, Lane, PerLane, Slot};
 use kestrel_testkit::{FrailArchive, Image};
 
+use crate::model::cuts::Cuts;
 use crate::model::ledger::Ledger;
 use crate::model::node::{NodeModel, Stored};
 use crate::model::subscriber::Subscriber;
@@ -41,6 +42,18 @@ pub struct Engine {
     pub joins_late: bool,
     /// The calls that must return and have not.
     pub calls: Vec<String>,
+    pub cuts: Cuts,
+}
+
+impl Engine {
+    /// Takes in the roots with which the node has started.
+    pub fn restart(&mut self, saved: &[Option<BlockRef>]) -> Checked {
+        if self.joins_late && saved.iter().all(Option::is_none) {
+            // The engine is about to name a start, and follows the chain from there.
+            self.subscribers.retain(|_, it| it.root.is_none());
+        }
+        std::mem::replace(&mut self.cuts, Cuts::starting_at(saved)).check(saved)
+    }
 }
 
 pub struct Member {
@@ -234,6 +247,8 @@ impl World {
         let datagrams = Vec::from_iter(arrived.iter().map(|(_, datagram)| &datagram[..]));
         let turn = process.node.turn(now, WallOffset(0), &datagrams);
         process.note_turn(now);
+        let saved = process.node.protocol().cut();
+        self.judge(node, self.nodes[node].engine.borrow_mut().cuts.check(&saved));
         if turn.wakes_archiver {
             process.rest(Thread::Archiver, now, ms(0));
         }

@@ -15,6 +15,7 @@ use crate::client::deliveries::Deliveries;
 use crate::client::mailbox::{Mailer, StopOnDrop};
 use crate::client::numbering::{InSlots, View, blocks_of};
 use crate::client::publisher::Publisher;
+use crate::client::replay::Resume;
 use crate::client::subscription::Subscription;
 use crate::client::votes::Votes;
 use crate::config::Config;
@@ -248,11 +249,13 @@ impl Transport {
     /// of `from`: those of the 1.5 s before it, or those that were opened behind it. A proof or a missing slot
     /// may be reported twice. A proof that is damaged comes later, once the node has fetched it again.
     ///
-    /// Lanes take turns in a replay. A long run of missing slots after a lane's last block comes among the live events.
+    /// Lanes take turns in a replay. A long run of missing slots after a lane's root comes among the live events.
     ///
     /// A replay needs the ledger. A subscriber that falls 4,096 events behind is cut off with [`Error::Lagged`].
     pub async fn subscribe(&self, from: Option<Slot>) -> Result<Subscription, Error> {
-        let from = from.map_or(Vec::new(), |slot| self.view.places(slot));
+        let has_seen_root = from > Some(Slot(0));
+        let places = from.into_iter().flat_map(|slot| self.view.places(slot));
+        let from = places.map(|from| Resume { from, has_seen_root }).collect();
         self.mailer().call(|reply| Command::Subscribe(self.view, from, reply)).await
     }
 
@@ -262,7 +265,9 @@ impl Transport {
         let cut = blocks_of(cut);
         RootError::check_cut(self.lanes(), &cut).map_err(|it| it.in_slots(self.lanes()))?;
         let first = |lane: Lane| {
-            cut[usize::from(lane.0)].map_or(self.lanes().place(Slot(0), lane), |tip| tip.slot)
+            let tip = cut[usize::from(lane.0)];
+            let from = tip.map_or(self.lanes().place(Slot(0), lane), |tip| tip.slot);
+            Resume { from, has_seen_root: tip.is_some() }
         };
         let from = self.view.shown().map(first).collect();
         self.mailer().call(|reply| Command::Subscribe(self.view, from, reply)).await

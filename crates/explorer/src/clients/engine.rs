@@ -11,7 +11,7 @@ use crate::clients::roots::{Claim, describe, ids};
 use crate::model::places::place_event;
 use crate::model::subscriber::{Cursor, next_event};
 use crate::plan::{KEEPER, ms};
-use crate::story::Checked;
+use crate::story::{Checked, require};
 
 /// Runs the engine of a process that has just started.
 pub async fn run(client: Client) {
@@ -196,6 +196,7 @@ pub async fn subscribe(client: &Client) {
             world.counts().delivered += 1;
             let checked = match timed {
                 Ok(timed) => take_in(client, &mut cursors, timed),
+                Err(Error::BeforeStart { start, .. }) => start_anew(client, start.id.into()),
                 Err(error) => client.model().check_subscription_end(&error),
             };
             if checked.is_err() {
@@ -207,9 +208,25 @@ pub async fn subscribe(client: &Client) {
     }
 }
 
+/// Has a subscriber follow the chain from the node's `start`, since damage has taken the blocks after its root.
+fn start_anew(client: &Client, start: BlockRef) -> Checked {
+    let client = client.in_lane_of(start.slot);
+    let seen = std::mem::take(&mut *client.subscriber()).root;
+    let has_gap = seen.is_some() && seen < client.ledger().parent(start);
+    require!(
+        has_gap && client.model().stored.is_log_ruined,
+        "ends a subscription",
+        "before {start}"
+    );
+    Ok(())
+}
+
 async fn resume(client: &Client) -> Result<Subscription, Error> {
     let cut = Vec::from_iter(client.in_each_lane().map(|it| it.subscriber().root));
-    if let [root] = cut[..] {
+    // A replay from slot 0 is of whatever the node has.
+    if let [root] = cut[..]
+        && root.is_none_or(|it| it.slot > Slot(0))
+    {
         let from = root.map_or(Slot(0), |root| root.slot);
         return client.call(format!("subscribe {from}"), client.node.subscribe(Some(from))).await;
     }

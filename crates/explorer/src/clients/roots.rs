@@ -43,6 +43,17 @@ impl Client {
         let is_behind = |(client, &tip): (Client, _)| tip < client.model().stored.root;
         // A cut that is before the root in any lane replaces no start.
         let is_start = claim == Claim::Start && !self.in_each_lane().zip(cut).any(is_behind);
+        let is_held = |(client, tip): (Client, &Option<BlockRef>)| {
+            let (model, ledger) = (client.model(), client.ledger());
+            let may_await_start =
+                model.stored.root.is_none() && !model.stored.all_starts.is_empty();
+            !may_await_start
+                && tip.is_none_or(|it| ledger.is_final(it) && model.is_connected(&ledger, it))
+        };
+        // A full disk frees itself by short steps of the root.
+        let may_fill = self.world.plan.archiving[self.me].is_some_and(|it| it.is_disk_small);
+        let is_at_once = !may_fill && self.in_each_lane().zip(cut).all(is_held);
+        self.engine().cuts.name(cut, is_at_once);
         let answer = self.call_with(cut, claim).await;
         let check = if is_start { NodeModel::check_start } else { NodeModel::check_root };
         let checks = Vec::from_iter(self.in_each_lane().zip(cut).filter_map(|(client, &tip)| {

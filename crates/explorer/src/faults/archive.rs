@@ -47,6 +47,7 @@ pub async fn inflict(world: &World, node: usize) {
         }
         4 if !users.contains(&KEEPER) => {
             let count = world.draw(1..=8);
+            users.iter().for_each(|&user| world.nodes[user].note(|it| it.is_archive_harmed = true));
             for slot in (0..count).flat_map(|_| tamper(world, node, home)) {
                 for member in users.iter().map(|&user| &world.nodes[user]) {
                     member.models[slot].borrow_mut().note_damage(Some(slot));

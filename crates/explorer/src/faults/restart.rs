@@ -1,6 +1,6 @@
 //! Crashes, and the disks that nodes come back on: kept, old, empty or damaged.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::rc::Rc;
 
 use kestrel_node::{StartCut, StartError};
@@ -200,6 +200,7 @@ fn note_ruin(world: &World, node: usize, path: &Path) {
         let stored = &mut world.nodes[node].models[lane].borrow_mut().stored;
         stored.ruined_files.insert(path.into());
         if path.starts_with(BLOCKS) {
+            stored.harmed_segments.insert(path.into());
             (stored.may_lose_records, stored.is_log_ruined, stored.floor) = (true, true, None);
             stored
                 .damaged_slots
@@ -263,6 +264,7 @@ fn recover(world: &World, node: usize) {
     copy.disk.machine().random = disk.machine().random.fork();
     let ruined = member.whole().stored.ruined_files.clone();
     member.note(|model| model.stored.ruined_files.clear());
+    let local = disk.machine().image.files();
     let failure = match copy.recover() {
         Err(LostIdentity(path) | Io { path, .. })
             if path.ends_with("identity") && ruined.contains(&path) =>
@@ -293,18 +295,14 @@ fn recover(world: &World, node: usize) {
             // What an earlier recovery has reported excuses no further loss.
             report.incomplete.retain(|it| !member.whole().stored.lost_files.contains(it));
             member.note(|model| model.stored.lost_files.extend(report.incomplete.clone()));
-            // An archived segment may have been tampered with.
-            let has_damage =
-                member.models.values().any(|it| !it.borrow().stored.damaged_slots.is_empty());
+            let harmed = member.whole().stored.harmed_segments.clone();
+            let is_archive_harmed = member.whole().is_archive_harmed;
             let is_explained =
-                member.whole().stored.is_log_ruined || member.has_moved_any() && has_damage;
+                |it: &PathBuf| harmed.contains(it) || is_archive_harmed && !local.contains_key(it);
+            let unexplained = report.incomplete.iter().find(|it| !is_explained(it));
             report.incomplete.iter().for_each(|segment| note_ruin(world, node, segment));
             member.note(|it| it.stored.ruined_files.clear());
-            report
-                .incomplete
-                .first()
-                .filter(|_| !is_explained)
-                .map(|it| format!("{it:?} is incomplete"))
+            unexplained.map(|it| format!("{it:?} is incomplete"))
         }
     };
     world.judge(
@@ -338,17 +336,9 @@ fn check_start(world: &Rc<World>, node: usize, start: Option<StartCut>) {
         start.map_or(String::new(), |it| format!(", told to start from {}", describe(&it, "none")));
     world.note(node, Weight::Fault, format!("starts, with the root at {root}{from}"));
     world.counts().starts += 1;
-    let joins_late = world.nodes[node].engine.borrow().joins_late;
-    let is_log_ruined = world.nodes[node].whole().stored.is_log_ruined;
-    if is_log_ruined {
-        // If damage has taken the blocks after the subscriber's root, and the chain now begins later, so does the subscriber.
-        let can_resume = |lane, seen| match stepped.protocol().root_of(lane) {
-            None => !joins_late,
-            Some(_) => stepped.protocol().start_of(lane).is_none_or(|it| it.parent <= Some(seen)),
-        };
-        let subscribers = &mut world.nodes[node].engine.borrow_mut().subscribers;
-        subscribers.retain(|&lane, it| it.root.is_none_or(|seen| can_resume(lane, seen)));
-    }
+    let may_lose_records = world.nodes[node].whole().stored.may_lose_records;
+    let checked = world.nodes[node].engine.borrow_mut().restart(&stepped.protocol().cut());
+    world.judge(node, if may_lose_records { Ok(()) } else { checked });
     world.check_lanes(node, |model, ledger| {
         model.restart(ledger, stepped.protocol(), &stepped.reader())
     });

@@ -8,6 +8,7 @@
 //! of its own at each node. What holds for a whole node is noted in the models of all its lanes.
 
 pub mod calls;
+pub mod cuts;
 pub mod events;
 pub mod ledger;
 pub mod node;

@@ -13,6 +13,7 @@ use crate::client::block::Standing;
 use crate::client::byte_stream::ByteStream;
 use crate::client::deliveries::Deliveries;
 use crate::client::numbering::View;
+use crate::client::replay::Resume;
 use crate::client::subscription::Subscription;
 use crate::client::votes::Votes;
 use crate::client::waiters::Attempt;
@@ -49,7 +50,7 @@ pub(crate) enum Command {
     FinishBlock(Attempt, Replier<BlockRef>),
     AbandonBlock(Attempt),
     /// The lane of each of these places is replayed from there on.
-    Subscribe(View, Vec<Slot>, Replier<Subscription>),
+    Subscribe(View, Vec<Resume>, Replier<Subscription>),
     SubscribeToHealth(Replier<Subscription>),
     ReadDeliveries(View, Replier<Deliveries>),
     /// The block is the first rooted one from the slot on. The answer is `false` if that must first be read from the store.

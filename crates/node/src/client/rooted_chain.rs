@@ -6,6 +6,7 @@ use kestrel_shred::{BlockRef, PerLane, Slot};
 use crate::client::command::Command;
 use crate::client::mailbox::Mailer;
 use crate::client::numbering::View;
+use crate::client::replay::Resume;
 use crate::client::subscription::Subscription;
 use crate::error::Error;
 
@@ -31,7 +32,12 @@ impl RootedChain {
             let Some(events) = &mut self.events else {
                 let lanes = self.view.lanes;
                 let place = |lane| lanes.place(lanes.last_slot().min(self.from[lane]), lane);
-                let from = self.view.shown().map(place).collect();
+                let from = self
+                    .view
+                    .shown()
+                    .map(place)
+                    .map(|from| Resume { from, has_seen_root: false })
+                    .collect();
                 let subscribe = |reply| Command::Subscribe(self.view, from, reply);
                 self.events = Some(self.mailer.call(subscribe).await?);
                 continue;

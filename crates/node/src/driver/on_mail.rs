@@ -1,13 +1,13 @@
 //! What the packet thread does with its mail, unless that is only for a ledger or only for a transport without one.
 
 use kestrel_protocol::{Event, PublishError};
-use kestrel_shred::{BlockRef, Slot};
+use kestrel_shred::BlockRef;
 
 use super::core::{Core, Host};
 use crate::client::command::Command;
 use crate::client::mailbox::Mail;
 use crate::client::numbering::View;
-use crate::client::replay::Replays;
+use crate::client::replay::{Replays, Resume};
 use crate::client::subscription::Subscription;
 use crate::client::waiters::{Attempt, Awaited};
 use crate::error::Error;
@@ -156,7 +156,7 @@ impl<H: Host> Core<H> {
         }
     }
 
-    fn subscribe(&mut self, view: View, from: &[Slot]) -> Result<Subscription, Error> {
+    fn subscribe(&mut self, view: View, from: &[Resume]) -> Result<Subscription, Error> {
         // The replay is made from the protocol's state, so the events that led to that state must
         // go out first. Otherwise the new subscriber would get them twice.
         self.drain();

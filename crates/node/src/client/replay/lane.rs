@@ -24,6 +24,8 @@ use kestrel_shred::{BlockRef, Lane, PerLane, PublicKey, Slot};
 use kestrel_store::Reader;
 
 use crate::client::numbering::place_of;
+use crate::client::replay::Resume;
+use crate::client::replay::gap::Gap;
 use crate::client::replay::verdicts::{Recalled, Verdicts};
 use crate::client::subscribers::TimedEvent;
 use crate::disk::reads::Reads;
@@ -37,64 +39,17 @@ const PAGE: usize = 256;
 const SMALLEST_PAGE: usize = 8;
 
 /// What was read from the store.
-struct Page {
-    events: VecDeque<TimedEvent>,
+pub(super) struct Page {
+    pub(super) events: VecDeque<TimedEvent>,
     /// The proofs that are left out, because their files are damaged.
     damaged: Vec<(Slot, PublicKey)>,
     /// The first slot that is still unread, if any is.
-    next: Option<Slot>,
-}
-
-/// The missing slots after a lane's root, once a replay has left them for later.
-pub(super) struct Gap {
-    reads: Reads,
-    snapshot: Arc<Snapshot>,
-    unread: Option<Slot>,
-    reading: Option<Reply<Page>>,
-    page: VecDeque<TimedEvent>,
-    recent: VecDeque<TimedEvent>,
-    /// Those of them whose blocks have since been told as complete.
-    filled: BTreeSet<Slot>,
-}
-
-impl Gap {
-    pub(super) fn lane(&self) -> Lane {
-        self.snapshot.lane
-    }
-
-    pub(super) fn note_told(&mut self, event: &Event) {
-        if let Event::Complete { info: BlockInfo { block, .. }, .. } = event
-            && self.snapshot.is_in_lane(block.slot)
-            && self.snapshot.judged.contains(&block.slot)
-        {
-            self.filled.insert(block.slot);
-        }
-    }
-
-    pub(super) async fn next(&mut self) -> Result<Option<TimedEvent>, Error> {
-        loop {
-            if self.unread.is_none() {
-                self.page.append(&mut self.recent);
-            }
-            while let Some(timed) = self.page.pop_front() {
-                if matches!(timed.event, Event::Missing(slot) if !self.filled.contains(&slot)) {
-                    return Ok(Some(timed));
-                }
-            }
-            let (Some(first), snapshot) = (self.unread, self.snapshot.clone()) else {
-                return Ok(None);
-            };
-            let read = move |reader: &Reader| snapshot.page(reader, first, true);
-            let page = self.reading.get_or_insert_with(|| self.reads.start(read)).await;
-            self.reading = None;
-            Page { events: self.page, next: self.unread, .. } = page?;
-        }
-    }
+    pub(super) next: Option<Slot>,
 }
 
 /// The node's state at the instant that a subscription began.
 pub(crate) struct Snapshot {
-    lane: Lane,
+    pub(super) lane: Lane,
     /// The slot that the subscriber asked for.
     from: Slot,
     page_len: usize,
@@ -149,6 +104,11 @@ impl Snapshot {
         self.cluster.lanes().lane_of(slot) == self.lane
     }
 
+    /// Whether `slot` may be replayed as missing.
+    pub(super) fn judges(&self, slot: Slot) -> bool {
+        self.is_in_lane(slot) && self.judged.contains(&slot)
+    }
+
     /// The first `count` slots from `first` on that get a verdict.
     fn judged_from(&self, first: Slot, count: usize) -> Vec<Slot> {
         let first = first.max(self.judged.start);
@@ -159,7 +119,12 @@ impl Snapshot {
     }
 
     /// Reconstructs the events of some slots from `first` on, leaving out those that are remembered.
-    fn page(&self, reader: &Reader, first: Slot, with_missing: bool) -> Result<Page, Error> {
+    pub(super) fn page(
+        &self,
+        reader: &Reader,
+        first: Slot,
+        with_missing: bool,
+    ) -> Result<Page, Error> {
         let (root, len) = (self.forks.root.map(|root| root.slot), self.page_len);
         let mut chain = reader.lane_chain(first.max(self.from), len + 1)?;
         chain.retain(|info| Some(info.block.slot) <= root);
@@ -339,8 +304,8 @@ pub(crate) struct Replay {
     dropped: Option<Reply<VecDeque<TimedEvent>>>,
     /// The slots that were opened behind the subscriber's root, and whose verdicts are not among `recent`.
     late: VecDeque<Slot>,
-    /// What the subscriber is yet to be told in [`Error::Forgotten`].
-    whole_from: Option<Slot>,
+    /// What the subscriber is yet to be told that the replay lacks.
+    lack: Option<Error>,
     /// The slot after the lane's root, if there are other replays.
     gap_from: Option<Slot>,
     /// Whether the unread missing slots have been left to a [`Gap`].
@@ -349,9 +314,17 @@ pub(crate) struct Replay {
 
 impl Replay {
     /// The replay of the lane of `from`, whose remembered events are `recent`.
-    pub(super) fn new(source: &Source, recent: &[&TimedEvent], from: Slot) -> Self {
+    pub(super) fn new(
+        source: &Source,
+        recent: &[&TimedEvent],
+        Resume { from, has_seen_root }: Resume,
+    ) -> Self {
         let Source { protocol, now, reads, .. } = *source;
         let lane = protocol.cluster().lanes().lane_of(from);
+        let start = protocol.start_of(lane).filter(|it| it.parent.is_some_and(|it| it.slot > from));
+        let lack = start
+            .filter(|_| has_seen_root)
+            .map(|it| Error::BeforeStart { slot: from, start: it.block });
         // A node that joined late knows nothing of the slots before its start. A start that is still
         // awaited may be replaced by an earlier one, so the blocks before it are replayed.
         let from = protocol.start_of(lane).map_or(from, |start| from.max(start.block.slot));
@@ -392,7 +365,7 @@ impl Replay {
             recent,
             dropped,
             late: late.into(),
-            whole_from,
+            lack: lack.or(whole_from.map(Error::Forgotten)),
             gap_from: (source.replays > 1).then_some(after_root),
             has_left_gap: false,
         }
@@ -420,15 +393,7 @@ impl Replay {
         (page, self.page) = self.page.drain(..).partition(is_left);
         (recent, self.recent) = self.recent.drain(..).partition(is_left);
         self.has_left_gap = true;
-        Some(Gap {
-            reads: self.reads.clone(),
-            snapshot: self.snapshot.clone(),
-            unread: self.unread,
-            reading: None,
-            page,
-            recent,
-            filled: BTreeSet::new(),
-        })
+        Some(Gap::new(self.reads.clone(), self.snapshot.clone(), page, self.unread, recent))
     }
 
     /// The next event, or `None` after the last. After an error, the next call tries the same read
@@ -437,8 +402,8 @@ impl Replay {
         &mut self,
         owed: &mut BTreeSet<(Slot, PublicKey)>,
     ) -> Result<Option<TimedEvent>, Error> {
-        if let Some(slot) = self.whole_from.take() {
-            return Err(Error::Forgotten(slot));
+        if let Some(lack) = self.lack.take() {
+            return Err(lack);
         }
         // These come first, since a subscriber that is cut off resumes from the latest root that it has seen.
         if let Some(slot) = self.late.pop_front() {

@@ -6,6 +6,7 @@
 //! take longer to read than the live events can wait. Those slots therefore go on in the *background*: they are given
 //! whenever no live event is waiting. The live events keep their order.
 
+mod gap;
 mod lane;
 pub(crate) mod verdicts;
 
@@ -15,11 +16,20 @@ use std::sync::Arc;
 use kestrel_protocol::{Event, Protocol, Time};
 use kestrel_shred::{PerLane, PublicKey, Slot};
 
-use crate::client::replay::lane::{Gap, Replay, Source};
+use crate::client::replay::gap::Gap;
+use crate::client::replay::lane::{Replay, Source};
 use crate::client::replay::verdicts::Verdicts;
 use crate::client::subscribers::{Feed, TimedEvent};
 use crate::disk::reads::Reads;
 use crate::error::Error;
+
+/// Where the replay of one lane begins.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Resume {
+    pub(crate) from: Slot,
+    /// Whether the subscriber has followed the chain up to there, so that a later start leaves it a gap.
+    pub(crate) has_seen_root: bool,
+}
 
 #[derive(Default)]
 pub(crate) struct Replays {
@@ -41,7 +51,7 @@ impl Replays {
         recent: &VecDeque<TimedEvent>,
         verdicts: &PerLane<Verdicts>,
         reads: &Reads,
-        places: &[Slot],
+        places: &[Resume],
     ) -> Self {
         if places.is_empty() {
             return Self::default();
@@ -49,10 +59,10 @@ impl Replays {
         let undecided = Arc::new(BTreeSet::from_iter(protocol.undecided_slots(now)));
         let source = Source { protocol, now, verdicts, undecided, reads, replays: places.len() };
         let is_alone = places.len() == 1;
-        let replay = |&from: &Slot| {
-            let lane = protocol.cluster().lanes().lane_of(from);
+        let replay = |&resume: &Resume| {
+            let lane = protocol.cluster().lanes().lane_of(resume.from);
             let own = recent.iter().filter(|it| it.lane.map_or(is_alone, |it| it == lane));
-            Replay::new(&source, &Vec::from_iter(own), from)
+            Replay::new(&source, &Vec::from_iter(own), resume)
         };
         Self {
             // The lane that is furthest behind begins.

@@ -81,6 +81,27 @@ fn a_replay_has_a_missing_slot_that_was_opened_behind_the_subscribers_root() {
     });
 }
 
+// Bug 1112.
+#[test]
+fn a_subscriber_is_told_if_the_nodes_start_leaves_a_gap_after_its_root() {
+    let (_rig, node) = under_consensus(1);
+    run(async {
+        let [early, parent] = [0, 5].map(|slot| BlockRef::made_up(Slot(slot), 0));
+        node.allow_signing_from(Slot(0)).await?;
+        open(&node, [9]).await?;
+        let start = node.publish(Slot(9), Some(parent), vec![1]).await?;
+        node.start_from(start).await?;
+        let gap = |slot| Some(Error::BeforeStart { slot: Slot(slot), start });
+        assert_eq!(node.subscribe(Some(Slot(4))).await?.next().await.err(), gap(4));
+        assert_eq!(node.subscribe_from_cut(&[Some(early.id)]).await?.next().await.err(), gap(0));
+        for from in [0, 5] {
+            until(&mut node.subscribe(Some(Slot(from))).await?, &Event::Rooted(start)).await?;
+        }
+        assert_eq!(node.rooted_chain(Slot(4)).next().await?, start);
+        Ok(())
+    });
+}
+
 // Bug 721.
 #[test]
 fn the_lanes_of_a_replay_take_turns() {
