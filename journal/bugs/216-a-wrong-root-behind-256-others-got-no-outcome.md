@@ -1,31 +1,11 @@
-# 216. A wrong root behind 256 others got no outcome
+# 216. A wrong root behind many others got no outcome
 
-## How it showed
+**Seen** by an independent tester, from reading. If 256 later roots were named while a wrong one waited, neither `rooted` nor `root_refused` followed. A first fix moved that to 16,640, and its review found bug 232.
 
-An independent tester suspected it from reading, and a test showed it.
-If 256 later roots were named while a wrong one waited, neither `rooted` nor `root_refused` followed for it (P44), and `last` did not take it back.
+**Cause.** The oldest waiting root was forgotten, since a later one covers its ancestors. A wrong root is no such ancestor.
 
-## Cause
+**Fix.** No named root is forgotten. A bound cannot be had with the promise: a node that is far behind must take new roots, and must not refuse a true one. Rooting, taking back and probing no longer look through all of them.
 
-The oldest waiting root was forgotten, since a later one covers its ancestors. A wrong root is no such ancestor.
+**Tests.** `every_wrong_root_is_refused_although_hundreds_were_waiting`, and `a_wrong_root_is_refused_although_seventeen_thousand_were_named_after_it`, which was expected to fail.
 
-## Fix
-
-The node remembers the displaced roots, and refuses them on the same grounds as the waiting ones.
-
-## Tests
-
-`every_wrong_root_is_refused_although_hundreds_were_waiting` fails without the fix. `a_true_root_is_not_refused_for_having_waited_behind_hundreds` guards the other side.
-`a_wrong_root_is_refused_although_seventeen_thousand_were_named_after_it` is expected to fail, and shows what is left.
-
-## Cost
-
-Up to about 1.5 MB while a node is far behind. A wrong root behind 16,640 others is still forgotten: every list has a bound, and a node that is far behind must take new roots. Naming it again gives its outcome.
-
-## Failed tries
-
-None.
-
-## Review
-
-An independent tester attacked the fix on real processes at `f97f98a`, and found bug 232.
+**Cost.** About 100 bytes for each root that waits, by arithmetic: 22 MB a lane for each day of 400 ms slots in which the node roots nothing. Only the client or a trusted upstream can add one.

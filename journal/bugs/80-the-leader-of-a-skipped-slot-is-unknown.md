@@ -14,7 +14,7 @@ And a slot had room for one proof.
 
 ## Fix
 
-All three cases are fixed, and so are two that were found later. A smaller one is open.
+All three cases are fixed, and so are two that were found later.
 
 - Proofs are kept, told and voided by slot and signer. A status request lists only slots, so each one leaves out a random slot whose leader is unknown, and the peer
   offers its proof of that slot again.
@@ -85,4 +85,5 @@ An independent review of the promises listed what was left: a node without the s
 It now takes the proof, as unconfirmed, once members with over a third of the stake have offered it. One of those is honest. The test is
 `a_node_without_a_slots_epoch_takes_its_proof_from_over_a_third_of_the_stake_and_from_no_less`. By arithmetic, each such proof takes some 800 polls among 2,000 equal stakes.
 
-That is still open for a follower, which hears only its upstreams. `a_follower_without_a_slots_epoch_takes_its_proof` is expected to fail. Left to try: take a trusted upstream's word.
+A follower hears only its upstreams, so it takes each one's word for 1,024 such proofs, and one more every ten minutes. The proofs are true, and are told as unconfirmed.
+That costs about 3 MB for each hostile upstream and restart, and 32 times that if it is not pinned and changes its key. The test is `a_follower_without_a_slots_epoch_takes_its_proof`, which was expected to fail.

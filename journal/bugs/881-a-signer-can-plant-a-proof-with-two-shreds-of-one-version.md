@@ -1,19 +1,15 @@
-# 881. A signer can plant a proof whose two shreds are of one version
+# 881. A signer could plant a proof whose two shreds are of one version
 
-## How it showed
+**Seen** by reading, after the fix of bug 768.
 
-Found by reading, after the fix of bug 768. It is open. The proof is true, since its headers conflict, and every node reports it.
+**Cause.** A half is a header and any shred that does not conflict with it, and a node kept the first proof that it got.
 
-## Cause
+**Fix.** A proof whose shreds do not conflict themselves is *weak*. A node that has one goes on keeping, comparing and showing the slot's witnesses, and replaces it by any proof that is not weak.
+It sometimes leaves the slot out of its polls, as it does for an unconfirmed proof, so the wire format stays. A comparison now tries the sets that have whole shreds first.
 
-A half is a header and any shred that does not conflict with it. A node keeps the first proof that it gets.
+One weak proof does not replace another. A receiver cannot rank them, since set 0 is of both versions if they share it, and only the headers between would show that. So a planted proof stays where no two whole shreds
+that nodes have kept conflict. Two complete versions always leave such a pair. Refusing weak proofs would let a signer go unreported by releasing only a header.
 
-## Fix
+**Tests.** `a_proof_that_its_signer_has_given_two_shreds_of_one_version_is_replaced_by_a_better_one`, which was expected to fail, and `a_planted_proof_gives_way_after_a_restart_and_at_a_node_that_was_away_and_is_told_once`.
 
-None. A receiver cannot tell such a proof from a good one: set 0 is of both versions if they share it, and only the headers between would show that.
-Refusing every proof whose shreds are not of the sets that conflict would refuse honest nodes' proofs too, and let the signer go unreported.
-Left to try: replace a proof by one whose shreds conflict themselves. Peers would have to list which kind they hold, which changes the wire format.
-
-## Tests
-
-`a_proof_that_its_signer_has_given_two_shreds_of_one_version_is_replaced_by_a_better_one` is expected to fail.
+**Cost.** A start reads every proof once. The client is told only of the first proof, so a transport's client does not get the better one. `ListProofs` has it.

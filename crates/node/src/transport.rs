@@ -102,7 +102,8 @@ impl Transport {
     ///
     /// Call it at every node as its engine enters each view. Slots may be skipped, any time apart,
     /// and opened in any order. The shreds that came before the call are handled now, and blocks of the
-    /// slot that another key signed are voided. Only opened slots are ever reported missing. A restart
+    /// slot that another key signed are voided, except for the named roots and their known ancestors.
+    /// Only opened slots are ever reported missing. A restart
     /// forgets what was opened. A slot that the root has passed may be looked up on disk, so that
     /// can fail with [`Error::Damaged`] or [`Error::ArchiveDown`]: call again later.
     pub async fn open_slot(&self, slot: Slot, leader: PublicKey) -> Result<(), Error> {
@@ -242,7 +243,7 @@ impl Transport {
     /// Older events are reconstructed from the store, slot by slot: each held block as complete,
     /// connected and rooted, as far as it is; each proof; and each decided slot without a block as
     /// missing, which under consensus means those opened since the node started.
-    /// Before those come the blocks and proofs that were pruned or voided, out of the latest 4,096. A
+    /// Before those come the blocks that were pruned or voided, out of the latest 4,096. A
     /// block before `from` is left out if it was dropped under a root that is before `from` too.
     ///
     /// The replay also has every proof for an earlier slot, and the missing slots that can have been reported after the root
@@ -250,6 +251,8 @@ impl Transport {
     /// may be reported twice. A proof that is damaged comes later, once the node has fetched it again.
     ///
     /// Lanes take turns in a replay. A long run of missing slots after a lane's root comes among the live events.
+    ///
+    /// If `from` is not 0, and the node's start leaves out a rooted block after it, the replay begins with [`Error::BeforeStart`].
     ///
     /// A replay needs the ledger. A subscriber that falls 4,096 events behind is cut off with [`Error::Lagged`].
     pub async fn subscribe(&self, from: Option<Slot>) -> Result<Subscription, Error> {

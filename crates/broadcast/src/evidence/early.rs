@@ -1,4 +1,4 @@
-//! Shreds that have come before the epoch or the opening of their slot, until that comes (E1).
+//! Shreds that have come before the node can judge them, as before the epoch or the opening of their slot (E1).
 //!
 //! Nothing says yet that their signer leads, so they are unchecked and stay in memory. When there is no room, the sender
 //! with the most loses its oldest, so a flood pushes out only itself.
@@ -15,8 +15,9 @@ const MAX_SHREDS: usize = 4096;
 /// A slot, and a signed header. A copy with a forged signature must not stand in for the true one.
 type Key = (Slot, [u8; SignedHeader::BYTES]);
 
+/// One shred of each such set.
 #[derive(Default)]
-pub(crate) struct Early {
+pub struct Early {
     /// Each with its sender, and how many had come before it.
     shreds: BTreeMap<Key, (ValidatorIndex, u64, Shred)>,
     arrivals: u64,
@@ -26,7 +27,8 @@ pub(crate) struct Early {
 }
 
 impl Early {
-    pub(crate) fn keep(&mut self, from: ValidatorIndex, shred: &Shred) {
+    /// Keeps `shred`, unless its set has one.
+    pub fn keep(&mut self, from: ValidatorIndex, shred: &Shred) {
         let (header, arrival) = (shred.signed_header(), self.arrivals);
         let key = (header.slot, header.to_signed_bytes());
         if self.shreds.contains_key(&key) {
@@ -44,7 +46,7 @@ impl Early {
     }
 
     /// Takes out the shreds of `slots`, each with its sender.
-    pub(crate) fn release(&mut self, slots: RangeInclusive<Slot>) -> Vec<(ValidatorIndex, Shred)> {
+    pub fn release(&mut self, slots: RangeInclusive<Slot>) -> Vec<(ValidatorIndex, Shred)> {
         let keys = (*slots.start(), [0; SignedHeader::BYTES])
             ..=(*slots.end(), [u8::MAX; SignedHeader::BYTES]);
         let released = Vec::from_iter(self.shreds.extract_if(keys, |_, _| true));
@@ -54,7 +56,8 @@ impl Early {
         released.into_iter().map(|(_, (from, _, shred))| (from, shred)).collect()
     }
 
-    pub(crate) fn forget_peer(&mut self, peer: ValidatorIndex) {
+    /// Drops what `peer` has sent.
+    pub fn forget_peer(&mut self, peer: ValidatorIndex) {
         for key in self.change_keys(peer, std::mem::take).into_values() {
             self.shreds.remove(&key);
         }

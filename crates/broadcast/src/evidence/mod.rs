@@ -4,7 +4,7 @@
 //! meet by being *shown*: a node sends a block's last header to a few peers when it completes the block, and
 //! shows on a recent block that it lacks. Older slots are left to whoever has a disk.
 
-mod early;
+pub mod early;
 pub mod halves;
 pub mod ration;
 pub mod spread;

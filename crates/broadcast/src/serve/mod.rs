@@ -79,6 +79,12 @@ const COMPARISON_BURST: Duration = ms(13_000);
 /// How many of the sets that were compared are remembered for each peer.
 const REMEMBERED_COMPARISONS: usize = 8;
 
+/// Where and as what such a set is remembered. A header that is shown must not keep its own half from being compared.
+fn comparison_mark(header: &SignedHeader, is_shown: bool) -> (usize, u64) {
+    let mark = u64::from_le_bytes(header.id().0.as_chunks().0[0]);
+    (usize::from(header.number) % REMEMBERED_COMPARISONS, mark ^ u64::from(is_shown))
+}
+
 /// Relay maps are needed at once, so they are sent whatever else is being served, and have a budget
 /// of their own. An honest peer asks for at most 50 a second.
 const RELAY_MAP_COST: Duration = ms(10);
@@ -355,10 +361,8 @@ impl Server {
         is_shown: bool,
     ) -> Option<Ticket> {
         let asker = self.askers.entry(peer).or_default();
-        let mark = u64::from_le_bytes(header.id().0.as_chunks().0[0]);
-        // A header that is shown must not keep its own half from being compared.
-        let mark = mark ^ u64::from(is_shown);
-        let last = &mut asker.compared[usize::from(header.number) % REMEMBERED_COMPARISONS];
+        let (place, mark) = comparison_mark(header, is_shown);
+        let last = &mut asker.compared[place];
         let most = Class::of(out, peer).limit(MAX_OPEN_QUERIES / 2, MAX_OPEN_QUERIES_FOR_GUESTS);
         if *last != mark
             && self.open_queries < most
@@ -368,6 +372,12 @@ impl Server {
             return Some(self.issue(out, peer, 0));
         }
         None
+    }
+
+    /// Whether a comparison of this set's half has just been admitted for `peer`.
+    pub fn has_compared(&self, peer: ValidatorIndex, header: &SignedHeader) -> bool {
+        let (place, mark) = comparison_mark(header, false);
+        self.askers.get(&peer).is_some_and(|asker| asker.compared[place] == mark)
     }
 
     /// Sends `peer` a shred from memory in answer to what it has shown, at the price of a comparison.

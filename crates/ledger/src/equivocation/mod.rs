@@ -9,6 +9,7 @@
 //! | module | what it does |
 //! | --- | --- |
 //! | [`witnesses`] | writes down every header that reaches the node |
+//! | [`unchecked`] | holds the shreds that the store has yet to compare with its blocks |
 //! | [`versions`] | sees to it that the versions of a slot meet |
 //! | [`comparison`] | finds the headers that conflict, and a shred for each |
 //! | [`leaders`] | works out whether the signer led the slot |
@@ -16,6 +17,7 @@
 
 pub mod comparison;
 pub mod leaders;
+pub mod unchecked;
 pub mod versions;
 mod vouchers;
 pub mod witnesses;

@@ -9,6 +9,7 @@ use kestrel_broadcast::evidence::ration::Ration;
 use kestrel_shred::{Shred, Slot, Witness};
 
 use crate::equivocation::Equivocations;
+use crate::equivocation::unchecked::Unchecked;
 use crate::io::action::Event;
 use crate::io::actions::Actions;
 use crate::io::storage::{Write, WriteFailed};
@@ -29,6 +30,7 @@ const UNTAKEN_AT_ONCE: usize = 16;
 pub struct WitnessLog {
     /// What the signers may still have kept of the sets that the node does not take.
     pub ration: Ration,
+    pub unchecked: Unchecked,
     /// Those that the store has been given, and has not answered for.
     queued: VecDeque<Witness>,
     /// Those that the store has taken, and that may not be durable yet.

@@ -11,7 +11,8 @@ use kestrel_link::wire::message::Message;
 use kestrel_link::wire::packet::Body;
 use kestrel_link::wire::shown::Shown;
 use kestrel_shred::{
-    BlockId, BlockRef, EquivocationProof, Half, PublicKey, Set, SetId, SignedHeader, Slot, Witness,
+    BlockId, BlockRef, EquivocationProof, Half, PublicKey, Set, SetId, Shred, SignedHeader, Slot,
+    Witness,
 };
 
 use crate::equivocation::Accusation;
@@ -35,6 +36,8 @@ pub enum Lookup {
     Proof(Slot, PublicKey),
     /// Whether this half, whose signatures are unchecked, conflicts with a stored version (E1).
     Conflict(Half),
+    /// Who led the slot of a peer's shred, whose comparison takes too long.
+    Overdue(ValidatorIndex, Shred),
     /// This node's half of a proof, if a stored version conflicts with one of these headers of the slot (E4).
     Shown(Slot, Vec<SignedHeader>),
     /// Who led the slot of this proof, which a peer has sent (E2).
@@ -71,6 +74,9 @@ pub enum Found {
     Proof(EquivocationProof, StoredLeader),
     /// The same for a half that the store lacks, and that conflicts with nothing that it could read.
     NoConflict(Half, StoredLeader),
+    /// The store has the header of the half that has a shred of this set.
+    Stored(SetId),
+    Overdue(ValidatorIndex, Shred, StoredLeader),
     Leaders(Vec<(Slot, StoredLeader)>),
     Weak(Vec<Accusation>),
     Review(Option<(EquivocationProof, StoredLeader)>),
@@ -124,6 +130,7 @@ impl Query {
             Lookup::Proof(..)
             | Lookup::Leader(_)
             | Lookup::Leaders(_)
+            | Lookup::Overdue(..)
             | Lookup::Weak(_)
             | Lookup::Review(..)
             | Lookup::Versions(..)
@@ -184,9 +191,13 @@ impl Lookup {
                 let leader = StoredLeader::read(store, slot);
                 match own.and_then(|own| EquivocationProof::from_halves(own, half.clone())) {
                     Some(proof) => Found::Proof(proof, leader),
-                    None if is_stored => Found::Reply(Vec::new()),
+                    None if is_stored => Found::Stored(half.shred().signed_header().id()),
                     None => Found::NoConflict(half, leader),
                 }
+            }
+            Lookup::Overdue(from, shred) => {
+                let leader = StoredLeader::read(store, shred.signed_header().slot);
+                Found::Overdue(from, shred, leader)
             }
             Lookup::Leader(proof) => {
                 let leader = StoredLeader::read(store, proof.slot());

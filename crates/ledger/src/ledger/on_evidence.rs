@@ -40,7 +40,16 @@ impl Ledger {
                 (*half.header(), Lookup::Conflict(half))
             }
             Stray::Half(_) => return,
-            Stray::Untaken(shred) if self.may_be_held(shred.signed_header()) => return,
+            Stray::Untaken(shred) if self.may_be_held(shred.signed_header()) => {
+                let header = shred.signed_header();
+                if !broadcast.server.has_compared(from, header)
+                    && !self.has_held_end(header)
+                    && self.may_conflict_with_store(link, header)
+                {
+                    self.witnesses.unchecked.note_refused(from, &shred);
+                }
+                return;
+            }
             Stray::Untaken(shred) => {
                 return self.keep_untaken(link, broadcast, from, &shred, StoredLeader::UNASKED);
             }
@@ -55,7 +64,33 @@ impl Ledger {
         let is_shown = matches!(lookup, Lookup::Shown(..));
         let ticket =
             broadcast.server.admit_comparison(&link.env, &mut link.out, from, &header, is_shown);
+        if let (Some(_), Lookup::Conflict(half)) = (&ticket, &lookup) {
+            self.witnesses.unchecked.note_asked(link.env.now, from, half.shred());
+        }
         self.out.look_up(ticket, lookup);
+    }
+
+    /// Asks again for the comparisons that were refused, and stops waiting for those that take too long.
+    pub(super) fn sweep_unchecked(&mut self, link: &mut Link, broadcast: &mut Broadcast) {
+        for (from, shred) in self.witnesses.unchecked.take_overdue(link.env.now) {
+            self.out.query(Query::own(Lookup::Overdue(from, shred)));
+        }
+        for (from, shred) in self.witnesses.unchecked.take_refused() {
+            self.handle_stray(link, broadcast, from, Stray::Half(shred.clone().into()));
+            self.handle_stray(link, broadcast, from, Stray::Untaken(shred));
+        }
+    }
+
+    /// Gives the store all the evidence that waits in memory, since the node is about to stop.
+    pub fn save_evidence(&mut self, link: &mut Link, broadcast: &Broadcast) {
+        let unchecked = &mut self.witnesses.unchecked;
+        for (from, shred) in
+            [unchecked.take_overdue(Time::NEVER), unchecked.take_refused()].concat()
+        {
+            self.keep_untaken(link, broadcast, from, &shred, StoredLeader::UNASKED);
+        }
+        self.equivocations.write_all(&mut self.out);
+        self.witnesses.write_all(&mut self.out);
     }
 
     /// Keeps an untaken shred that was left to the store, which turns out to have no block of it, or cannot read that now.
@@ -67,6 +102,7 @@ impl Ledger {
         shred: &Shred,
         stored: StoredLeader,
     ) {
+        self.witnesses.unchecked.note_answered(from, shred.signed_header().id());
         if self.may_be_held(shred.signed_header())
             && broadcast.ingest.assembly.header_of(shred).is_none()
         {

@@ -168,6 +168,12 @@ impl Ledger {
                 let peer = peer.expect("a half comes from a peer");
                 self.handle_no_conflict(link, broadcast, peer, half.shred(), leader);
             }
+            Found::Stored(set) => {
+                self.witnesses.unchecked.note_answered(peer.expect("a half comes from a peer"), set)
+            }
+            Found::Overdue(from, shred, leader) => {
+                self.handle_no_conflict(link, broadcast, from, &shred, leader)
+            }
             Found::Review(read) => self.handle_review(link, read),
             Found::Leaders(leaders) => self.handle_recalled_leaders(link, leaders),
             Found::Weak(proofs) => {

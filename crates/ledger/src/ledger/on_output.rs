@@ -49,6 +49,7 @@ impl Ledger {
             Output::Message(..) | Output::FromGuest(..) | Output::Received { .. } => {}
             Output::Link(Change::EpochBegan) => self.update_readiness(link),
             Output::Link(Change::PeerForgotten(peer)) => {
+                self.witnesses.unchecked.forget_peer(peer);
                 self.status_poller.forget_peer(peer);
                 self.readiness.agreement.forget_peer(peer);
             }

@@ -261,12 +261,6 @@ impl Ledger {
         }
     }
 
-    /// Gives the store all the evidence that waits in memory, since the node is about to stop.
-    pub fn save_evidence(&mut self) {
-        self.equivocations.write_all(&mut self.out);
-        self.witnesses.write_all(&mut self.out);
-    }
-
     /// Whether who led a slot is known only for as long as its opening or its epoch is remembered.
     pub(super) fn may_forget_leaders(&self, link: &Link) -> bool {
         link.env.schedule().is_opened_by_client() || !link.env.cluster.is_fixed()

@@ -162,6 +162,7 @@ impl Ledger {
         }
         self.equivocations.sweep(&link.env, &mut self.out);
         self.write_queue.retry_note(&link.env, &mut self.out);
+        self.sweep_unchecked(link, broadcast);
         self.sweep_versions(link, broadcast);
         self.pass_up_proof(link, broadcast);
         self.fill_next(link, broadcast);

@@ -24,7 +24,7 @@ impl Protocol {
 
     /// Asks to write the proofs and witnesses that still wait for their turn. Call this before closing the store.
     pub fn save_evidence(&mut self) {
-        self.ledger.save_evidence();
+        self.ledger.save_evidence(&mut self.link, &self.broadcast);
     }
 
     /// Takes back the set of a [`Write::BulkSet`] for which the store has no room now, in place of that write's

@@ -315,6 +315,41 @@ fn a_planted_proof_gives_way_after_a_restart_and_at_a_node_that_was_away_and_is_
     );
 }
 
+/// Node 1 has rooted blocks of two sets in 400 hostile slots. Returns the first sets of other versions of those.
+fn rivals_of_rooted_blocks() -> (Net, Vec<CodedSet>) {
+    let (mut net, mut tip, mut rivals) = (cluster(ScheduleKind::Clock, true, 1), None, Vec::new());
+    net.nodes[1].linked = false;
+    for slot in (1..800).step_by(2) {
+        net.run_to_slot(slot);
+        let [sets, mut rival] = [1, 2].map(|it| sign(&net, HOSTILE, slot, tip, &[it; 3000]));
+        sets.iter().for_each(|set| send(&mut net, 1, Route::LATER_WAVE, set));
+        net.set_root(1, *tip.insert(id_of(&sets)));
+        rivals.push(rival.remove(0));
+    }
+    net.run(30_000);
+    (net, rivals)
+}
+
+// Bug 1071.
+#[test]
+fn a_shred_whose_comparison_hangs_is_kept_as_a_witness() {
+    let (mut net, rivals) = rivals_of_rooted_blocks();
+    net.nodes[1].unanswered = Some(Default::default());
+    send(&mut net, 1, Route::LATER_WAVE, &rivals[0]);
+    net.nodes[1].unanswered = None;
+    net.run(3000);
+    assert!(proofs(&mut net, 1)[0].is_some());
+}
+
+// Bug 1074.
+#[test]
+fn shreds_beyond_their_senders_budget_of_comparisons_are_compared_later() {
+    let (mut net, rivals) = rivals_of_rooted_blocks();
+    rivals.iter().for_each(|set| send(&mut net, 1, Route::LATER_WAVE, set));
+    net.run(90_000);
+    assert_eq!(net.nodes[1].disk.recovered().proofs.len(), rivals.len());
+}
+
 // Bug 1110.
 #[test]
 fn a_stop_saves_the_witnesses_and_proofs_that_wait_for_a_slow_disk() {
