@@ -27,7 +27,8 @@ pub const SEEDS_WITH_JOBS: u64 = 1 << 32;
 /// In the seeds that have this bit, the cluster has several lanes.
 pub const SEEDS_WITH_LANES: u64 = 1 << 33;
 
-/// In those that have this bit too, the cuts seldom advance the first lane until the faults end.
+/// In those that have this bit too, the cuts seldom advance the first lane until the faults end. Their failing disks
+/// do not seem full, so each cut must still be saved at once.
 pub const SEEDS_WITH_LAG: u64 = 1 << 34;
 
 /// A sparse slot is a height shifted by this much, plus a round.
@@ -177,6 +178,10 @@ impl Plan {
 
     pub fn lags(&self, lane: Lane) -> bool {
         self.seed & SEEDS_WITH_LAG != 0 && !self.lanes.is_one() && lane == Lane(0)
+    }
+
+    pub fn fails_with_room(&self) -> bool {
+        self.seed & SEEDS_WITH_LAG != 0
     }
 
     pub fn is_dead(&self, slot: Slot) -> bool {

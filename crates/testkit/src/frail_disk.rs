@@ -259,6 +259,10 @@ pub struct Machine {
     pub spares_idle_syncs: bool,
     /// While this is set, no file can be created or grow. Files can still be overwritten.
     pub is_full: bool,
+    /// Whether the failing steps give another error than that of a full disk.
+    pub fails_with_room: bool,
+    /// It is set whenever a step fails with the error of a full disk.
+    pub was_full: bool,
     /// While this is set, not even space that a file has already can be allocated, as on a full XFS.
     pub allocates_nothing: bool,
     /// The most bytes that can be allocated to one file.
@@ -317,8 +321,9 @@ impl FrailDisk {
     }
 
     fn has_room(&self, bytes: usize) -> io::Result<()> {
-        let Machine { image, is_full, capacity, .. } = &*self.machine();
+        let Machine { image, is_full, capacity, was_full, .. } = &mut *self.machine();
         let overflows = capacity.is_some_and(|it| image.bytes_under(Path::new("/")) + bytes > it);
+        *was_full |= *is_full || overflows;
         if *is_full || overflows { Err(ErrorKind::StorageFull.into()) } else { Ok(()) }
     }
 
@@ -331,7 +336,9 @@ impl FrailDisk {
         history.iter_mut().for_each(|history| history.push(image.clone()));
         let fails = failing.contains(steps);
         *steps += 1;
-        if fails { Err(ErrorKind::StorageFull.into()) } else { Ok(machine) }
+        machine.was_full |= fails && !machine.fails_with_room;
+        let kind = if machine.fails_with_room { ErrorKind::Other } else { ErrorKind::StorageFull };
+        if fails { Err(kind.into()) } else { Ok(machine) }
     }
 
     fn sync_step(&self, is_idle: impl FnOnce(&Image) -> bool) -> io::Result<()> {

@@ -50,9 +50,7 @@ impl Client {
             !may_await_start
                 && tip.is_none_or(|it| ledger.is_final(it) && model.is_connected(&ledger, it))
         };
-        // A full disk frees itself by short steps of the root.
-        let may_fill = self.world.plan.archiving[self.me].is_some_and(|it| it.is_disk_small);
-        let is_at_once = !may_fill && self.in_each_lane().zip(cut).all(is_held);
+        let is_at_once = self.in_each_lane().zip(cut).all(is_held);
         self.engine().cuts.name(cut, is_at_once);
         let answer = self.call_with(cut, claim).await;
         let check = if is_start { NodeModel::check_start } else { NodeModel::check_root };

@@ -92,6 +92,7 @@ async fn inflict(world: Rc<World>, node: usize, fault: Fault) {
         }
         Fault::FailingDisk => {
             let disk = machine.borrow().disk.clone();
+            disk.machine().fails_with_room = world.plan.fails_with_room();
             let first = disk.machine().steps + world.draw(0..=10) as usize;
             disk.machine().failing = first..first + world.pick([1, 3, 20, 1 << 30]).unwrap();
             if world.chance(0.3) {

@@ -297,8 +297,15 @@ fn recover(world: &World, node: usize) {
             member.note(|model| model.stored.lost_files.extend(report.incomplete.clone()));
             let harmed = member.whole().stored.harmed_segments.clone();
             let is_archive_harmed = member.whole().is_archive_harmed;
-            let is_explained =
-                |it: &PathBuf| harmed.contains(it) || is_archive_harmed && !local.contains_key(it);
+            let is_explained = |it: &PathBuf| {
+                // If the last segment is lost, nothing says how many there were.
+                let last = local
+                    .iter()
+                    .rfind(|(path, size)| path.starts_with(BLOCKS) && **size > 0)
+                    .map(|it| it.0);
+                let is_lost_end = Some(it) > last && harmed.last() >= last && !harmed.is_empty();
+                harmed.contains(it) || is_lost_end || is_archive_harmed && !local.contains_key(it)
+            };
             let unexplained = report.incomplete.iter().find(|it| !is_explained(it));
             report.incomplete.iter().for_each(|segment| note_ruin(world, node, segment));
             member.note(|it| it.stored.ruined_files.clear());
@@ -338,7 +345,8 @@ fn check_start(world: &Rc<World>, node: usize, start: Option<StartCut>) {
     world.counts().starts += 1;
     let may_lose_records = world.nodes[node].whole().stored.may_lose_records;
     let checked = world.nodes[node].engine.borrow_mut().restart(&stepped.protocol().cut());
-    world.judge(node, if may_lose_records { Ok(()) } else { checked });
+    let was_full = std::mem::take(&mut machine.disk.machine().was_full);
+    world.judge(node, if may_lose_records || was_full { Ok(()) } else { checked });
     world.check_lanes(node, |model, ledger| {
         model.restart(ledger, stepped.protocol(), &stepped.reader())
     });

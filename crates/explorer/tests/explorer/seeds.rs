@@ -2,7 +2,7 @@
 
 use std::num::NonZeroUsize;
 
-use kestrel_explorer::{Counts, SEEDS_WITH_JOBS, SEEDS_WITH_LANES, run, search};
+use kestrel_explorer::{Counts, SEEDS_WITH_JOBS, SEEDS_WITH_LAG, SEEDS_WITH_LANES, run, search};
 
 #[test]
 fn whole_nodes_keep_their_promises_under_random_calls_and_faults() {
@@ -45,6 +45,15 @@ fn they_do_so_in_each_of_several_lanes() {
         "{counts:?}"
     );
     assert!(run(SEEDS_WITH_LANES) == run(SEEDS_WITH_LANES));
+}
+
+// Bug 754.
+#[test]
+fn they_do_so_when_a_lane_lags() {
+    let lagging = (0..8).map(|it| SEEDS_WITH_LANES | SEEDS_WITH_LAG | it);
+    for story in lagging.chain([8_589_935_648, 13_000_001_358]).map(run) {
+        assert!(story.failures.is_empty(), "{}", story.abridged());
+    }
 }
 
 // Bug 660. A seed's story changes with the code, so the store's own tests show that bug.

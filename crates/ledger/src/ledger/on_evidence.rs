@@ -10,6 +10,7 @@ use kestrel_broadcast::evidence::spread::{SHOWN_TO, show_headers};
 use kestrel_link::Link;
 use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::outcome::DropReason;
+use kestrel_link::time::Time;
 use kestrel_shred::{BlockRef, PublicKey, Shred, SignedHeader, Slot, Witness};
 
 use crate::equivocation::comparison::Comparison;
