@@ -55,8 +55,9 @@ impl Ledger {
                 return self.keep_untaken(link, broadcast, from, &shred, StoredLeader::UNASKED);
             }
             Stray::Headers(mut headers) => {
-                headers.retain(|it| !self.has_held_end(it));
-                if !headers.iter().any(|header| self.may_conflict_with_store(link, header)) {
+                headers
+                    .retain(|it| !self.has_held_end(it) && self.may_conflict_with_store(link, it));
+                if headers.is_empty() {
                     return;
                 }
                 (headers[0], Lookup::Shown(headers[0].slot, headers))
@@ -224,7 +225,8 @@ impl Ledger {
             && self.witnesses.ration.first_admitted(slot).is_some_and(|at| env.now < at + OLD_AFTER)
     }
 
-    /// Whether only an epoch that has yet to come can say whether the witnesses of this signer count.
+    /// Whether only an epoch that has yet to come can say whether the witnesses of this signer count. Two blocks
+    /// that the client has had fetched need none.
     fn is_before_epoch(
         &self,
         link: &Link,
@@ -232,7 +234,7 @@ impl Ledger {
         stored: StoredLeader,
     ) -> bool {
         awaits_epoch(link, slot)
-            && self.forks.in_slots(slot..=slot).all(|it| it.signer != signer)
+            && self.forks.in_slots(slot..=slot).filter(|it| it.signer == signer).count() < 2
             && self.leader_by(link, slot, stored) == Ok(None)
     }
 
