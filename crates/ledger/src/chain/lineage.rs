@@ -53,6 +53,16 @@ impl Lineage {
         self.0.contains_key(&block)
     }
 
+    /// Its oldest block and since when it has been that, given the answer from `before`.
+    pub(super) fn reached(
+        &self,
+        before: Option<(BlockRef, Time)>,
+        now: Time,
+    ) -> Option<(BlockRef, Time)> {
+        let oldest = self.blocks().next()?;
+        before.filter(|it| it.0 == oldest).or(Some((oldest, now)))
+    }
+
     pub(super) fn add(&mut self, block: BlockRef, since: Time) {
         self.0.entry(block).or_insert(Entry { since, traced: None });
         self.sample();

@@ -49,6 +49,8 @@ pub struct Trail {
     candidate: Lineage,
     /// The candidate's oldest block, and since when it has been that.
     reached: Option<(BlockRef, Time)>,
+    /// The same for the chain.
+    chain_reached: Option<(BlockRef, Time)>,
     target: Option<BlockRef>,
     /// The awaited start, which is fetched whatever the target is.
     start: Option<NamedRoot>,
@@ -76,24 +78,28 @@ impl Trail {
         self.start.take_if(|start| start.block == block);
     }
 
-    /// Whether nothing is known of `root`, although there has been time to ask.
-    pub fn is_unheard_of(&self, now: Time, forks: &LaneForks, root: NamedRoot) -> bool {
-        let entry = self.chain.0.get(&root.block).or(self.candidate.0.get(&root.block));
-        now >= root.at + CANDIDATE_PATIENCE
-            && entry.is_none_or(|it| it.traced.is_none())
-            && !forks.holds(root.block)
+    /// Whether nothing is known of `root`, or of the ancestor to which it has been traced, although there has been time to ask.
+    pub fn is_stuck(&self, now: Time, forks: &LaneForks, root: NamedRoot) -> bool {
+        let lineages = [(&self.chain, self.chain_reached), (&self.candidate, self.reached)];
+        let lineage = lineages.into_iter().find(|it| it.0.contains(root.block));
+        let ancestor =
+            lineage.and_then(|it| it.0.reached(it.1, now)).filter(|it| it.0 != root.block);
+        [(root.block, root.at)].into_iter().chain(ancestor).any(|(block, since)| {
+            let is_traced = lineage.is_some_and(|it| it.0.0[&block].traced.is_some());
+            now >= since + CANDIDATE_PATIENCE && !is_traced && !forks.holds(block)
+        })
     }
 
-    /// Follows `target`. While it is unheard of, it keeps no other root off the trail.
+    /// Follows `target`. While it is stuck, it keeps no other root off the trail.
     pub fn aim_at(&mut self, now: Time, forks: &LaneForks, target: Option<NamedRoot>) {
-        self.target = target.filter(|&it| !self.is_unheard_of(now, forks, it)).map(|it| it.block);
+        self.chain_reached = self.chain.reached(self.chain_reached, now);
+        self.target = target.filter(|&it| !self.is_stuck(now, forks, it)).map(|it| it.block);
         self.propose(now, target);
     }
 
     /// Makes `target` the candidate, unless it is on the trail or an earlier candidate is making progress.
     pub fn propose(&mut self, now: Time, target: Option<NamedRoot>) {
-        let oldest = self.candidate.blocks().next();
-        self.reached = self.reached.filter(|it| Some(it.0) == oldest).or(oldest.zip(Some(now)));
+        self.reached = self.candidate.reached(self.reached, now);
         let stands_still = self.reached.is_none_or(|(_, since)| now >= since + CANDIDATE_PATIENCE);
         let Some(target) = target.filter(|it| stands_still && !self.contains(it.block)) else {
             return;

@@ -1,11 +1,12 @@
 //! Wrong roots do not hold up a right one, however many they are and wherever they lie (T3, D8).
 
 use kestrel_protocol::{
-    Counter, Event, Message, NotReady, Request, ScheduleKind, ValidatorFile, Write, WriteFailed,
+    Body, Counter, Event, Message, NotReady, Request, Route, ScheduleKind, ValidatorFile, Write,
+    WriteFailed,
 };
 use kestrel_shred::{BlockRef, Slot};
 
-use crate::consensus_slots::{launch, open_at, publish};
+use crate::consensus_slots::{launch, open_at, publish, sign};
 use crate::net::*;
 use crate::traffic::{is_tip, message};
 
@@ -97,6 +98,33 @@ fn a_right_root_that_no_peer_tells_of_is_found_although_wrong_ones_were_named_fi
     net.meddler = Box::new(|_, _, body| (!is_tip(&body)).then_some(body));
     name(&mut net, &[made_up(130..180), vec![chain[4]], made_up(180..230)].concat());
     assert_reaches(&mut net, chain[4], 15_000);
+}
+
+// Bug 1033.
+#[test]
+fn a_right_root_is_found_although_held_blocks_without_a_parent_were_named_after_it() {
+    for count in [1, 3, 40] {
+        let (mut net, chain) = gap(120..125, 1000);
+        net.meddler = Box::new(|_, _, body| (!is_tip(&body)).then_some(body));
+        let (mut named, mut parent) = (vec![chain[1], chain[4]], BlockRef::made_up(Slot(199), 0));
+        for slot in 200..200 + count {
+            open_at(&mut net, BEHIND, slot, 0);
+            let sets = sign(&net, 0, slot, Some(parent), b"held");
+            sets[0]
+                .shreds()
+                .for_each(|it| net.inject(0, BEHIND, Body::Shred(Route::Push, it.into())));
+            parent = id_of(&sets);
+            named.push(parent);
+        }
+        assert!(net.nodes[BEHIND].disk.holds(parent));
+        net.nodes[BEHIND].linked = false;
+        for root in named {
+            name(&mut net, &[root]);
+            net.run(1500);
+        }
+        net.nodes[BEHIND].linked = true;
+        assert_reaches(&mut net, chain[4], 15_000);
+    }
 }
 
 #[test]

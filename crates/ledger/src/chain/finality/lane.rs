@@ -181,12 +181,16 @@ impl LaneFinality {
         self.trail.aim_at(now, forks, self.target);
     }
 
-    /// The other roots whose headers are to be asked for now, because nothing has come of the target.
+    /// The other roots whose headers are to be asked for now, because the target cannot be traced.
     pub fn roots_to_probe(&mut self, now: Time, forks: &LaneForks) -> Vec<NamedRoot> {
-        if !self.target.is_some_and(|it| self.trail.is_unheard_of(now, forks, it)) {
+        if !self.target.is_some_and(|it| self.trail.is_stuck(now, forks, it)) {
             return Vec::new();
         }
-        let is_due = |it: &NamedRoot| is_open(forks, it.block) && !self.trail.contains(it.block);
+        let is_due = |it: &NamedRoot| {
+            is_open(forks, it.block)
+                && !self.trail.contains(forks.first_lacking(it.block).unwrap_or(it.block))
+                && !self.trail.contains(it.block)
+        };
         let before = |end| {
             [&self.displaced, &self.waiting].map(|roots| {
                 let named = roots.range((Bound::Unbounded, end)).rev();
