@@ -1,4 +1,4 @@
-//! Finding the members that are not at their listed addresses, and being found (M1 to M4).
+//! Finding the members that are not at their listed addresses, and being found (M1 to M6).
 //!
 //! The rule is that a member is sent its packets where it has answered a challenge. If it answers at two addresses,
 //! the host of the higher [`Rank`] counts.
@@ -38,6 +38,10 @@ const NOTICES_AT_ONCE: usize = 32;
 
 /// An address is *silent* once it has answered no challenge of so many rounds, or of this time if that is longer.
 const SILENT_AFTER: (u32, Duration) = (3, ms(2000));
+
+/// A cookie ends in this to say that its challenge has the wall time. Earlier releases sent a time that no step of the
+/// wall clock changed.
+const HAS_WALL_TIME: u16 = 0x5457;
 
 /// Another process that holds this node's keys, and has just answered this node's own challenge.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -91,6 +95,8 @@ struct Announcement {
     /// It is `None` for the listed address, which is announced only while there is a twin or clocks are compared.
     address: Option<SocketAddr>,
     since: Time,
+    /// Whether the node has made it by itself, for an address that its running epoch lists (M6).
+    is_implied: bool,
     /// When it was last needed. Rounds go on a little longer, for the members that have missed some.
     needed_at: Time,
     /// The index whose notice is next, and when that is due.
@@ -98,9 +104,17 @@ struct Announcement {
     wake_at: Option<Time>,
 }
 
+impl Announcement {
+    fn is_not_for(&self, address: SocketAddr) -> bool {
+        self.address.is_some_and(|it| it != address)
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Moves {
     own: Announcement,
+    /// The running slot, and since when it has been running.
+    running: (Option<Slot>, Time),
     twin: Option<Answered>,
     /// At most one entry for each validator.
     movers: BTreeMap<ValidatorIndex, Mover>,
@@ -114,10 +128,37 @@ impl Moves {
         self.own = address.map_or_else(Announcement::default, |address| Announcement {
             address: Some(canonical(address)),
             since: env.cluster.clock().wall.to_wall(env.now),
+            is_implied: false,
             needed_at: env.now,
             turn: 0,
             wake_at: Some(env.now),
         });
+    }
+
+    /// If slots follow consensus, the members may be in an epoch that moves this node, and its client may hear of that only
+    /// from them. So the node announces where it still is while no slot is opened, and afterwards where it has gone.
+    fn announce_while_stalled(&mut self, env: &Env, out: &Outputs) {
+        let is_free = self.own.address.is_none() || self.own.is_implied;
+        let Some(me) = env.me.filter(|_| is_free && env.schedule().is_opened_by_client()) else {
+            return;
+        };
+        let (slot, here) = (env.schedule().running_slot(env.now), listed(env, me));
+        if slot != self.running.0 {
+            self.running = (slot, env.now);
+        }
+        let is_stalled = env.now >= self.running.1.max(env.started) + SILENT_AFTER.1;
+        let epochs = env.cluster.epochs().iter().rev();
+        let later = epochs.take_while(|it| it.spec().first_slot > slot.unwrap_or_default());
+        let may_be_lost = is_stalled
+            && later.filter_map(|it| it.member(me)).any(|it| canonical(it.address) != here);
+        if self.own.address.map_or(may_be_lost, |it| it != here) {
+            self.announce(env, Some(here));
+            self.own.is_implied = true;
+        } else if may_be_lost {
+            self.own.needed_at = env.now;
+        } else if self.own.is_implied && env.now > self.own.needed_at + patience(out) {
+            self.announce(env, None);
+        }
     }
 
     /// Has notices sent for a few rounds more, since each draws a challenge that tells its sender's time.
@@ -157,7 +198,8 @@ impl Moves {
         let rival = self.twin(env, out).map_or_else(|| listed(env, me), |twin| twin.address);
         // Only a later epoch is the same at every node. Validator files are edited, and host names change.
         let is_listed_by_file = env.cluster.epoch_at(env.now).spec().first_slot == Slot(0);
-        if rival != address || (self.own.address.is_some() && is_listed_by_file) {
+        let is_given = self.own.address.is_some() && !self.own.is_implied;
+        if rival != address || (is_given && is_listed_by_file) {
             self.own.needed_at = env.now;
         } else if env.now > self.own.needed_at + patience(out) {
             return;
@@ -192,13 +234,22 @@ impl Moves {
             // Otherwise a stranger could pass a challenge on, and have its own address confirmed. The answer of a node that
             // announces nothing confirms only the address that the peer lists, which the node may know by another.
             Move::Challenge(challenge, _)
-                if self.own.address.is_some_and(|it| it != challenge.address) =>
+                if !self.own.is_implied && self.own.is_not_for(challenge.address) =>
             {
                 return Err(DropReason::Unsolicited);
             }
             Move::Challenge(challenge, reply_to) => {
-                self.survey.note(env.now, from, challenge.sent_at);
-                let answer = Move::Answer(challenge, self.own_rank(env), process(env, out));
+                self.survey.note(
+                    env,
+                    from,
+                    challenge.sent_at,
+                    challenge.cookie as u16 == HAS_WALL_TIME,
+                );
+                let mut rank = self.own_rank(env);
+                if self.own.is_not_for(challenge.address) {
+                    rank.since = Time(0);
+                }
+                let answer = Move::Answer(challenge, rank, process(env, out));
                 self.reply(env, out, from, (from, reply_to), answer);
             }
             Move::Answer(Challenge { address, sent_at, cookie }, rank, answerer) => {
@@ -317,6 +368,7 @@ impl Moves {
     /// Looks for each silent mover at its listed address. One whose entry has changed meanwhile is taken to be there.
     pub(crate) fn sweep(&mut self, env: &mut Env, out: &mut Outputs) {
         self.budget.sweep(env.now);
+        self.announce_while_stalled(env, out);
         let silent = self.movers.iter().filter(|(_, mover)| mover.at.is_silent(env, out));
         let silent = Vec::from_iter(silent.map(|(&peer, it)| (peer, it.at.address, it.listed)));
         for (peer, found_at, was_listed) in silent {
@@ -371,7 +423,8 @@ fn send(env: &Env, out: &mut Outputs, (peer, address): (ValidatorIndex, SocketAd
 }
 
 fn cookie(env: &Env, out: &Outputs, to: (ValidatorIndex, SocketAddr), sent_at: Time) -> u64 {
-    out.peers.mac(("move", env.cluster.key(to.0), to.1, sent_at.0))
+    out.peers.mac(("move", env.cluster.key(to.0), to.1, sent_at.0)) << u16::BITS
+        | u64::from(HAS_WALL_TIME)
 }
 
 fn listed(env: &Env, peer: ValidatorIndex) -> SocketAddr {

@@ -4,11 +4,12 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use kestrel_protocol::{
-    Challenge, Cluster, EpochSpec, Greeting, Identity, Link, Move, ProcessId, Rank, Time, Twin,
-    Uncached, ValidatorFile, ValidatorIndex,
+    Challenge, Cluster, EpochSpec, Greeting, Identity, Link, Move, ProcessId, Rank, ScheduleKind,
+    Time, Twin, Uncached, ValidatorFile, ValidatorIndex,
 };
 use kestrel_shred::{Lanes, Slot};
 
+use crate::consensus_slots::{launch, open_at};
 use crate::net::*;
 
 const MOVER: usize = 5;
@@ -436,4 +437,45 @@ fn the_first_epoch_is_extended_whatever_addresses_a_nodes_validator_file_has() {
     assert_all_get_blocks(&mut net);
     spec.validators[MOVER].stake += 1;
     assert!(net.with(0, |it, now| it.add_epoch(now, spec)).is_err());
+}
+
+// Bug 1032.
+#[test]
+fn a_validator_whose_client_has_missed_the_epoch_that_moves_it_is_found_where_it_still_is() {
+    let file = ValidatorFile { schedule: ScheduleKind::Consensus, ..file([1; 8]) };
+    let mut net = launch(ending(9, file));
+    (net.goes_by_addresses, net.greetings) = (true, Some(Vec::new()));
+    let mut spec = EpochSpec::new(onward(10), net.cluster.epoch(Slot(0)).spec().validators.clone());
+    spec.validators[MOVER].address = elsewhere(1);
+    for node in 0..8 {
+        net.with(node, |it, now| it.add_epoch(now, spec.clone())).unwrap();
+        open_at(&mut net, node, if node == MOVER { 8 } else { 10 }, 0);
+    }
+    net.run(5000);
+    assert_found(&net, MOVER, address(MOVER));
+
+    open_at(&mut net, MOVER, 10, 0);
+    net.nodes[MOVER].address = elsewhere(1);
+    net.run(1000);
+    assert_found(&net, MOVER, elsewhere(1));
+    net.run(6000);
+    take_greetings(&mut net);
+    net.run(3000);
+    assert!(take_greetings(&mut net).iter().all(|(_, it)| Move::of(it).is_none()));
+}
+
+// Bug 1072.
+#[test]
+fn a_time_that_may_not_be_a_wall_clocks_can_confirm_the_nodes_own_but_not_advance_it() {
+    for (ahead, heard_share) in [(0, 1.0), (1800, 0.0)] {
+        let mut net = running(file([1; 2]));
+        let compare = |net: &mut Net| net.with(0, |it, _| it.link_mut().compare_clocks());
+        let own = compare(&mut net).time;
+        let sent_at = own + std::time::Duration::from_secs(ahead);
+        let challenge = Challenge { address: address(0), sent_at, cookie: 1 };
+        forge(&mut net, 1, 0, Move::Challenge(challenge, address(1)));
+        let told = compare(&mut net);
+        assert!(told.time <= net.now, "the time has been advanced");
+        assert_eq!(told.heard_share, Some(heard_share));
+    }
 }
