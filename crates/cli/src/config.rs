@@ -235,11 +235,7 @@ impl NodeFile {
         };
         let spare_key = self.spare_key_file.as_deref().map(read_key_file);
         config.spare_key = spare_key.transpose().context("spare_key_file")?;
-        let own_key_file = self.spare_key_file.as_ref().unwrap_or(&self.key_file);
-        // A transport makes no directory unasked.
-        let is_wanted = |dir: &PathBuf| self.data_dir.is_some() || dir.try_exists().unwrap_or(true);
-        let beside_key = Some(own_key_file.with_added_extension("terms")).filter(is_wanted);
-        config.terms_dir = self.terms_dir.clone().or(beside_key);
+        (config.terms_dir, config.former_terms_dirs) = (self.terms_dir(), self.former_terms_dirs());
         (config.bind, config.public_ip) = (self.bind, self.public_ip);
         config.public_address = self.public_address;
         (config.upstreams, config.feed) = (self.upstreams.clone(), self.feed.clone());
@@ -264,6 +260,25 @@ impl NodeFile {
             config.history = Some(History { archive, local_limit_bytes: local_limit_bytes.0 });
         }
         Ok(config)
+    }
+
+    /// A new directory is named for a key that is never replaced, if the host has one.
+    fn terms_dir(&self) -> Option<PathBuf> {
+        let beside = |key_file: &PathBuf| key_file.with_added_extension("terms");
+        let may_exist = |dir: &PathBuf| dir.try_exists().unwrap_or(true);
+        let usual = beside(&self.key_file);
+        let signing = self.signing_key_file.as_ref().filter(|_| !may_exist(&usual));
+        let dir = self.spare_key_file.as_ref().or(signing).map_or(usual, beside);
+        // A transport makes no directory unasked.
+        self.terms_dir.clone().or(Some(dir).filter(|it| self.data_dir.is_some() || may_exist(it)))
+    }
+
+    /// Those of the neighbouring key files, one of which may have been this host's transport key.
+    fn former_terms_dirs(&self) -> Vec<PathBuf> {
+        let key_files = self.signing_key_file.iter().chain([&self.key_file]);
+        let beside = key_files.flat_map(|it| std::fs::read_dir(it.with_file_name("."))).flatten();
+        let paths = beside.flatten().map(|it| it.path());
+        paths.filter(|it| it.extension().is_some_and(|it| it == "terms")).collect()
     }
 
     /// Reads the token and the TLS identity, and refuses an API that would expose the node.

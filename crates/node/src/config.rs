@@ -90,6 +90,9 @@ pub struct Config {
     /// The directory in which the node records takeovers, so that a wiped or restored data folder cannot undo one.
     /// It also records where peers have moved. It is made when first needed, and is by default `DATA_DIR.terms`. Give each host its own.
     pub terms_dir: Option<PathBuf>,
+    /// Directories that may have been its `terms_dir` before. They are only read. A host without a spare key stands by if one
+    /// of them shows that another host has taken over.
+    pub former_terms_dirs: Vec<PathBuf>,
     /// Where blocks are kept. [`Node::format`](crate::Node::format) makes it, and only one node can have it open.
     /// It is empty if there is no ledger.
     pub data_dir: PathBuf,
@@ -194,6 +197,7 @@ impl Config {
             signer: None,
             spare_key: None,
             terms_dir: None,
+            former_terms_dirs: Vec::new(),
             data_dir: data_dir.into(),
             bind: None,
             public_address: None,

@@ -228,6 +228,18 @@ async fn a_host_that_has_handed_over_stands_by_on_a_new_data_folder_though_it_he
     hosts.assert_refuses(OLD, 1, "stands by").await;
 }
 
+// Bug 1078.
+#[tokio::test]
+async fn a_host_that_has_handed_over_stands_by_also_with_another_key_file() {
+    let hosts = Hosts::launch(1, false).await;
+    hosts.at(SPARE, "take-over --from node-0/node.toml").ok();
+    hosts.kill(SPARE);
+    copy(&hosts.net.borrow(), "node-0/node.key", "node-0/new.key");
+    hosts.net.borrow().edit("node-0/node.toml", "\"node.key\"", "\"new.key\"");
+    hosts.wipe(OLD).await;
+    hosts.assert_refuses(OLD, 1, "stands by").await;
+}
+
 // Bug 766.
 #[tokio::test]
 async fn an_old_handover_is_not_repeated_to_a_spare_that_has_lost_its_disk() {

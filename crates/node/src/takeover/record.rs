@@ -61,8 +61,19 @@ pub(super) struct Record(Option<PathBuf>);
 
 impl Record {
     pub(super) fn of(config: &Config, validator: PublicKey) -> Self {
-        let dir = config.records_dir();
+        Self::within(config.records_dir().as_ref(), config, validator)
+    }
+
+    fn within(dir: Option<&PathBuf>, config: &Config, validator: PublicKey) -> Self {
         Self(dir.map(|it| it.join(format!("{}-{validator}", config.cluster.id()))))
+    }
+
+    /// The latest term in a first host's former directories. Any term has replaced that host, whoever recorded it.
+    pub(super) fn former_term(config: &Config, validator: PublicKey) -> Option<Term> {
+        let dirs = config.former_terms_dirs.iter().filter(|_| config.spare_key.is_none());
+        let terms =
+            dirs.filter_map(|it| Self::within(Some(it), config, validator).read().ok()??.0.term);
+        terms.max_by_key(|it| it.number)
     }
 
     /// What a host knows as it starts, if its data folder has the term `logged`; `None` if the record is unreadable.

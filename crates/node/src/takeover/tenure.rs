@@ -48,7 +48,8 @@ impl Tenure {
         now: Time,
     ) -> Self {
         let record = Record::of(config, host.validator.key);
-        let (logged, had_record) = logged.unzip();
+        let former = || Some((Record::former_term(config, host.validator.key)?, true));
+        let (logged, had_record) = logged.or_else(former).unzip();
         let recalled = record.recall(logged, had_record == Some(true));
         let memory = recalled.unwrap_or_else(|| Memory::new(logged, true));
         // A record that cannot be read now may be readable at the next start, and so is left alone.

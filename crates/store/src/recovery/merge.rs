@@ -120,7 +120,10 @@ impl Merger {
         let mut state = self.reader.shared.state.lock();
         let is_wanted = match &record {
             Record::Instructions(other) => {
-                state.instructions = with_limits_of(&state.instructions, other);
+                // A term names no validator, and the copy may be another's. Each host has its own record of terms.
+                let floor =
+                    Instructions { signing_floor: other.signing_floor, ..Instructions::default() };
+                state.instructions = with_limits_of(&state.instructions, &floor);
                 false
             }
             Record::Epoch(epoch) => fits(&state, epoch),
