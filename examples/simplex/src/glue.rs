@@ -1,5 +1,7 @@
 //! The calls that join simplex to a running Kestrel node. A view is a slot, and a digest is a block's id.
 
+use std::sync::{Arc, OnceLock};
+
 use commonware_actor::Feedback;
 use commonware_consensus::simplex::Plan;
 use commonware_consensus::simplex::types::{Activity, Context};
@@ -8,6 +10,7 @@ use commonware_consensus::{Automaton, CertifiableAutomaton, Relay, Reporter};
 use commonware_cryptography::{ed25519, sha256::Digest};
 use commonware_utils::channel::oneshot;
 use kestrel_node::{BlockId, BlockRef, EpochSpec, Error, Node, PublicKey, Slot};
+use tokio::sync::watch;
 
 use crate::Settings;
 use crate::epoch::{Epoch, GENESIS, slots_of};
@@ -20,6 +23,31 @@ pub struct Glue {
     node: Node,
     epoch: Epoch,
     block_bytes: usize,
+    /// The first view in which a peer's proposal came to this process. Earlier decisions may be replays.
+    live_from: Arc<OnceLock<View>>,
+    latest: watch::Sender<Option<Decision>>,
+}
+
+#[derive(Clone, Copy)]
+struct Decision {
+    view: View,
+    id: BlockId,
+    is_new: bool,
+}
+
+/// Names the latest decision as the root, one call at a time, so that none takes back a later one.
+/// The node fetches whatever it lacks up to that block, which is all that catching up takes.
+async fn name_roots(node: Node, mut latest: watch::Receiver<Option<Decision>>) {
+    while latest.changed().await.is_ok() {
+        let Some(Decision { id, is_new, .. }) = *latest.borrow_and_update() else { continue };
+        let named = match is_new {
+            true => node.set_last_root(Some(id.into())).await,
+            false => node.set_root_by_id(id).await,
+        };
+        if let Err(error) = named {
+            eprintln!("cannot root a finalized block: {error}");
+        }
+    }
 }
 
 /// The block that a proposal must build on.
@@ -46,7 +74,10 @@ impl Glue {
     pub async fn new(node: Node, epoch: Epoch, settings: &Settings) -> Result<Self, Error> {
         let validators = kestrel_validators(settings, epoch.number);
         node.add_epoch(EpochSpec::new(slots_of(epoch.number), validators)).await?;
-        Ok(Self { node, epoch, block_bytes: settings.block_bytes })
+        let (latest, decisions) = watch::channel(None);
+        tokio::spawn(name_roots(node.clone(), decisions));
+        let block_bytes = settings.block_bytes;
+        Ok(Self { node, epoch, block_bytes, live_from: Arc::default(), latest })
     }
 
     fn slot_and_leader(&self, view: View) -> (Slot, PublicKey) {
@@ -78,6 +109,7 @@ impl Automaton for Glue {
     }
 
     async fn verify(&mut self, proposal: Proposal, digest: Digest) -> oneshot::Receiver<bool> {
+        self.live_from.get_or_init(|| proposal.round.view());
         let glue = self.clone();
         answer(async move {
             if let Some(last) = glue.last_block(&proposal) {
@@ -115,16 +147,21 @@ impl Reporter for Glue {
             Activity::Finalization(it) => (it.proposal.round, Some(it.proposal.payload)),
             _ => return Feedback::Ok,
         };
-        let (node, (slot, leader)) = (self.node.clone(), self.slot_and_leader(ended.view().next()));
+        let view = ended.view();
+        if let Some(digest) = finalized {
+            let is_new = self.live_from.get().is_some_and(|&first| first <= view);
+            self.latest.send_if_modified(|latest| {
+                let is_later = latest.is_none_or(|it| it.view < view);
+                if is_later {
+                    *latest = Some(Decision { view, id: BlockId(digest.0), is_new });
+                }
+                is_later
+            });
+        }
+        let (node, (slot, leader)) = (self.node.clone(), self.slot_and_leader(view.next()));
         tokio::spawn(async move {
             // Opening the next slot now lets this node relay its shreds before the proposal comes.
             let _ = node.open_slot(slot, leader).await;
-            // The node fetches whatever it lacks up to this block, which is all that catching up takes.
-            if let Some(digest) = finalized
-                && let Err(error) = node.set_root_by_id(BlockId(digest.0)).await
-            {
-                eprintln!("cannot root a finalized block: {error}");
-            }
         });
         Feedback::Ok
     }

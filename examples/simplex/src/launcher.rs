@@ -51,11 +51,12 @@ impl Ledger {
 
     /// Starts a validator, on the folder that it had before if it has run before.
     pub fn start(&mut self, index: u16, briefing: Briefing) -> Result<()> {
-        let Briefing { floor, new_disk, handover, start } = briefing;
+        let Briefing { floor, new_disk, new_ledger, handover, start } = briefing;
         let mut child = Command::new(env::current_exe()?)
             .args(env::args_os().skip(1))
             .args(floor.map(|slot| format!("--floor={slot}")))
             .args(new_disk.then_some("--new-disk"))
+            .args(new_ledger.then_some("--new-ledger"))
             .args(handover.map(|id| format!("--handover={id}")))
             .args(start.map(|id| format!("--start={id}")))
             .args(["--index", &index.to_string(), "--folder"])

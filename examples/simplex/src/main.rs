@@ -67,6 +67,9 @@ struct Briefing {
     /// Whether its disk is new, and is to be formatted.
     #[arg(long, hide = true)]
     new_disk: bool,
+    /// Whether no block is final yet.
+    #[arg(long, hide = true)]
+    new_ledger: bool,
     /// The last block of the first epoch, if that is over.
     #[arg(long, hide = true)]
     handover: Option<BlockId>,
@@ -94,7 +97,9 @@ fn main() -> Result<()> {
         return validator::run(&settings, index, folder);
     }
     let (mut ledger, last) = (Ledger::new()?, VALIDATORS - 1);
-    (0..last).try_for_each(|index| ledger.start(index, Briefing::fresh()))?;
+    for index in 0..last {
+        ledger.start(index, Briefing { new_ledger: true, ..Briefing::fresh() })?;
+    }
     if settings.faults {
         ledger.await_new_blocks("the start of three validators")?;
         ledger.listen(LATE_BY)?;

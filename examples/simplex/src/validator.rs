@@ -93,6 +93,10 @@ pub fn run(settings: &Settings, index: u16, folder: &Path) -> Result<()> {
             let _engine = voter.start_engine(&epoch, BareDigests).await?;
             return std::future::pending().await;
         }
+        // At any later start, the engine reports the latest final block, from its journal or its peers.
+        if settings.briefing.new_ledger {
+            node.set_last_root(None).await?;
+        }
         if let Some(floor) = settings.briefing.floor {
             node.allow_signing_from(Slot(floor)).await?;
         }
