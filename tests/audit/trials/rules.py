@@ -168,9 +168,6 @@ def completed_blocks_stay(account):
                 named = e.tips
             elif e.op == "read" and e.code != "OK" and claimed.get(e.asked, inf) < e.began:
                 is_excused = account.was_killed_in(e) or account.loses(e.asked, named)
-                if e.code == "UNAVAILABLE" and "in the archive" in e.why:
-                    # A folder archive is down while its syncs fail.
-                    is_excused |= account.syncs_had_failed(e)
                 if not is_excused:
                     yield f"node {e.node} completed {e.asked}, and then a read gave {e.code}"
 

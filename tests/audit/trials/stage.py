@@ -116,8 +116,7 @@ class Stage(Cluster):
         request.node.user_properties += [("figure", str(figure)) for figure in figures]
         request.node.user_properties += [("entries", len(self.record))]
         wrong = rules.violations(account, rules.SAFETY + rules.LIVENESS + rules.FINAL_READS)
-        if request.config.getoption("--benchmark"):
-            wrong += [str(figure) for figure in figures if not figure.kept]
+        wrong += [str(figure) for figure in figures if not figure.kept]
         if wrong:
             pytest.fail("\n".join([f"{len(wrong)} violations", *wrong[:20]]), pytrace=False)
 

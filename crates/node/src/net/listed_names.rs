@@ -19,6 +19,7 @@ pub(crate) fn resolve_entries(
     written: &[&str],
     look_up: impl Fn(&str) -> io::Result<SocketAddr>,
 ) -> io::Result<(Vec<SocketAddr>, Vec<Unresolved>)> {
+    let look_up = |name| look_up(name).and_then(|found| single_host(name, found));
     let found = BTreeMap::from_iter(written.iter().filter_map(|&it| Some((it, look_up(it).ok()?))));
     let all = Vec::from_iter(found.values().copied());
     let settle = |(name, it)| Some((name, as_peers_see(name, it, &all, written.len()).ok()?));
@@ -42,6 +43,19 @@ pub(crate) fn resolve_entries(
     Ok((addresses, unresolved))
 }
 
+/// Whether the file's author chose the address, and no resolver did.
+fn is_meant(name: &str) -> bool {
+    name.starts_with("localhost:") || name.parse::<SocketAddr>().is_ok()
+}
+
+/// Takes an answer such as 0.0.0.0, with which resolvers block a name, for a failure.
+fn single_host(name: &str, found: SocketAddr) -> io::Result<SocketAddr> {
+    if is_meant(name) || is_unicast(found) {
+        return Ok(found);
+    }
+    Err(io::Error::other(format!("`{name}` stands for {found}, which is no single host")))
+}
+
 /// Many systems resolve the machine's own `name` to a loopback address, which no other machine can reach. Unless the
 /// whole cluster is on loopback, the name then stands for the address from which this machine reaches its peers.
 /// `known` has the addresses that have been found for the file's `entries`, this one among them.
@@ -53,13 +67,7 @@ fn as_peers_see(
 ) -> io::Result<SocketAddr> {
     let elsewhere = || known.iter().filter(|it| !it.ip().is_loopback());
     let is_all_local = || elsewhere().next().is_none() && known.len() >= entries.min(2);
-    let is_meant = name.starts_with("localhost:") || name.parse::<SocketAddr>().is_ok();
-    if !is_meant && !is_unicast(found) {
-        return Err(io::Error::other(format!(
-            "`{name}` stands for {found}, which is no single host"
-        )));
-    }
-    if !found.ip().is_loopback() || is_meant || is_all_local() {
+    if !found.ip().is_loopback() || is_meant(name) || is_all_local() {
         return Ok(found);
     }
     let any = |to: SocketAddr| match to {
@@ -115,7 +123,8 @@ impl NameRetries {
 }
 
 fn look_up_again(names: &[Unresolved], listed: &[SocketAddr]) -> Found {
-    let found = Vec::from_iter(names.iter().map(|it| resolve_address(&it.name)));
+    let look_up = |name: &str| resolve_address(name).and_then(|found| single_host(name, found));
+    let found = Vec::from_iter(names.iter().map(|it| look_up(&it.name)));
     let known = listed.iter().chain(found.iter().flatten()).copied();
     let known = Vec::from_iter(known.filter(|&it| !Unresolved::is_placeholder(it)));
     let settle = |(it, found): (&Unresolved, io::Result<_>)| {
@@ -166,6 +175,12 @@ mod tests {
     #[test]
     fn a_name_that_stands_for_no_single_host_is_looked_up_again() {
         assert_eq!(resolved(&["peer:1", "blocked:1"]).unwrap(), ["192.0.2.1:1", "?"]);
+    }
+
+    // Bug 1053.
+    #[test]
+    fn a_name_that_stands_for_no_single_host_shows_no_route_to_the_peers() {
+        assert_eq!(resolved(&["own:1", "blocked:2", "gone:3"]).unwrap(), ["?"; 3]);
     }
 
     // Bug 818.
