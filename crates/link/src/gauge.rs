@@ -6,7 +6,8 @@
 //!
 //! A longer route, jitter and a stall delay every answer too, and sending less relieves none of them. So a delay is
 //! taken for a queue only together with *harm*: sets fell short, a buffer overflowed, or the delay went on growing.
-//! Near a limit both come and go, so they need not coincide, and either may come first.
+//! Near a limit both come and go, so they need not coincide, and either may come first. Random loss does harm
+//! too, so a limit is taken back if its delay then proves to be the route's.
 //!
 //! ```text
 //!            two delayed laps, and harm          3 s without a queue
@@ -23,6 +24,7 @@ use std::time::Duration;
 use arrayvec::ArrayVec;
 
 use crate::cluster::epoch::ValidatorIndex;
+use crate::plateau::{Plateau, RELIEF};
 use crate::policy::{
     CALM_DOUBLING_TIME, DOUBLING_TIME, FULL_FOR, LEAST_SHARE_OF_DECLARED, STANDING_QUEUE,
     UNKNOWN_ROUND_TRIP, USABLE_SHARE,
@@ -42,8 +44,6 @@ const LAP: Duration = PROBE_SPACING.saturating_mul(PANEL as u32);
 const DRAIN_TIME: Duration = LAP.saturating_mul(4);
 /// Once a measurement is old, the node is taken to carry this many times what it has carried without a queue.
 const HEADROOM: f64 = 1.25;
-/// A delay that stays when traffic has fallen to this share of a rate that did harm is not caused by traffic.
-const RELIEF: f64 = 0.75;
 /// Harm counts for this long. A node that keeps within its limit sees none, and must not need more to find it again.
 const HARM_LIFETIME: Duration = DOUBLING_TIME.saturating_mul(3);
 /// A deep buffer drops nothing, and shows itself by a delay that grows by this much. Jitter does not move the least
@@ -95,6 +95,10 @@ pub(crate) enum Overflow {
 }
 
 impl Lap {
+    fn answers(&self) -> usize {
+        self.marks.iter().filter(|it| it.queueing.is_some()).count()
+    }
+
     /// The limit that half of the panel keeps within. A new process begins with it, or it would have to spoil a block to find its own.
     ///
     /// One member may hold most seats, and must not decide this. So half of the panel's members have to agree too, and
@@ -130,6 +134,10 @@ pub struct Gauge {
     anchor: Option<(Mark, bool)>,
     /// The delay with which the present run of delayed laps began.
     first_delay: Duration,
+    plateau: Plateau,
+    /// The limit, and until when the node was full, before that run. They hold again if its delay proves to be no queue.
+    before_delay: (Option<Seen>, Time),
+    has_new_routes: bool,
     /// When sets last fell short.
     short_at: Option<Time>,
     /// The latest rate that met harm.
@@ -142,6 +150,8 @@ pub struct Gauge {
     /// When the driver last read the socket, and from when the slow start of repair counts for what that has shown.
     read_at: Time,
     slow_start_from: Time,
+    /// Since when every reading has left a queue in the socket.
+    behind_since: Option<Time>,
     /// The latest rate of all traffic but repair.
     live: Option<Seen>,
 }
@@ -186,10 +196,16 @@ impl Gauge {
     /// the [slow start](Self::slow_start) runs backwards, so that repair has given way before a queue stands.
     pub(crate) fn note_backlog(&mut self, now: Time, backlog: Duration) {
         let passed = (now - std::mem::replace(&mut self.read_at, now)).min(STANDING_QUEUE);
+        self.behind_since = self.behind_since.or(Some(now)).filter(|_| backlog > STANDING_QUEUE);
         if backlog > STANDING_QUEUE / 3 {
             let from = self.slow_start_from.max(now - SLOW_START);
             self.slow_start_from = now.min(from + passed * BACKWARD_SPEED);
         }
+    }
+
+    /// For how long the node has been reading its socket without catching up.
+    pub fn behind_for(&self) -> Duration {
+        self.read_at - self.behind_since.unwrap_or(self.read_at)
     }
 
     /// The part of its declared rate at which this process asks for repair. If waves are reaching it,
@@ -287,10 +303,9 @@ impl Gauge {
     /// Judges the laps of which most answers have come, or no more will. A node that carries less than
     /// `least` is held up by something other than traffic, such as a stall of its machine.
     pub fn judge(&mut self, now: Time, least: Rate) {
-        let answers = |lap: &Lap| lap.marks.iter().filter(|it| it.queueing.is_some()).count();
         let is_over = |lap: &mut Lap| {
             lap.marks.is_full()
-                && (answers(lap) > PANEL / 2 || now > lap.marks[0].at + 2 * UNKNOWN_ROUND_TRIP)
+                && (lap.answers() > PANEL / 2 || now > lap.marks[0].at + 2 * UNKNOWN_ROUND_TRIP)
         };
         while let Some(lap) = self.laps.pop_front_if(is_over) {
             self.anchor.take_if(|_| lap.follows_pause);
@@ -300,19 +315,30 @@ impl Gauge {
                 self.harmful = Some(Seen { rate: rate.times(RELIEF), at: now });
             }
             let answered = lap.marks.iter().filter(|it| it.queueing.is_some());
-            match answered.min_by_key(|it| it.queueing).filter(|_| answers(&lap) > 1) {
-                Some(&mark) => self.measure(now, mark, lap.overflow, least),
-                None if lap.overflow.is_some() => {
-                    self.measure(now, lap.marks[0], lap.overflow, least)
-                }
+            match answered.min_by_key(|it| it.queueing).filter(|_| lap.answers() > 1) {
+                Some(&mark) => self.measure(now, mark, &lap, least),
+                None if lap.overflow.is_some() => self.measure(now, lap.marks[0], &lap, least),
                 None => {}
             }
         }
     }
 
+    /// Whether a delay has proved to be that of longer routes, since the last call.
+    pub fn take_new_routes(&mut self) -> bool {
+        std::mem::take(&mut self.has_new_routes)
+    }
+
     /// Measures the traffic up to `mark`, from an earlier one in the same state.
-    fn measure(&mut self, now: Time, mark: Mark, overflow: Option<Overflow>, least: Rate) {
+    fn measure(&mut self, now: Time, mark: Mark, lap: &Lap, least: Rate) {
+        let (overflow, answered) = (lap.overflow, lap.answers() as f64 / PANEL as f64);
         let is_delayed = overflow.is_some() || mark.queueing > Some(STANDING_QUEUE);
+        match mark.queueing.filter(|_| is_delayed && overflow.is_none()) {
+            Some(delay) => self.plateau.note_delay(mark.peer, delay),
+            None => {
+                (self.plateau, self.before_delay) =
+                    (Plateau::default(), (self.seen, self.full_until))
+            }
+        }
         let Some((from, _)) = self.anchor.filter(|&(_, was_delayed)| was_delayed == is_delayed)
         else {
             self.anchor = Some((mark, is_delayed));
@@ -337,7 +363,17 @@ impl Gauge {
         let sent = if overflow == Some(Overflow::Receiving) { Rate(0) } else { sent };
         let rate = sent.max(Rate::of(received, took));
         let has_grown = mark.queueing > Some(self.first_delay + HARMFUL_GROWTH);
-        if overflow.is_some() || self.has_fallen_short(now, 2 * LAP) || has_grown {
+        let is_harmed = overflow.is_some() || self.has_fallen_short(now, 2 * LAP) || has_grown;
+        // At a limit that is already known, a queue can be level without dropping anything.
+        let may_be_queue =
+            is_harmed || self.before_delay.0.is_some_and(|it| rate >= it.rate.times(RELIEF));
+        let rates = (sent, Rate::of(received, took));
+        if is_delayed && self.plateau.is_route(now, rates, answered, may_be_queue) {
+            (self.seen, self.full_until) = self.before_delay;
+            (self.laps, self.anchor, self.suspected, self.plateau) = Default::default();
+            (self.harmful, self.has_new_routes) = (self.seen.and(self.harmful), true);
+            return;
+        } else if is_harmed {
             self.harmful = Some(Seen { rate, at: now });
         }
         // The queue drains only at a lower rate. A full one has also dropped some of what counted as sent.

@@ -27,6 +27,7 @@ mod moves;
 pub mod paths;
 pub mod peer_table;
 pub mod peers;
+mod plateau;
 pub mod policy;
 pub mod rate_limiter;
 pub mod schedule;

@@ -98,6 +98,8 @@ struct Watched {
     /// The least round trip of a longer time than those cover, and when it expires. Queues that last, such as
     /// those of a machine that is short of CPU, are in all the latest samples and show only against this.
     fastest: (Duration, Time),
+    /// Whether all those are of a route that is no longer taken.
+    has_new_route: bool,
     /// The first slot of the epoch for which a report was last asked, and the latest such report.
     report_for: Slot,
     report: Option<Box<Report>>,
@@ -114,7 +116,9 @@ impl Watched {
     }
 
     fn note_round_trip(&mut self, now: Time, sample: Duration) {
-        if self.round_trips.is_full() {
+        if std::mem::take(&mut self.has_new_route) {
+            (self.round_trips, self.fastest) = Default::default();
+        } else if self.round_trips.is_full() {
             self.round_trips.remove(0);
         }
         self.round_trips.push(sample);
@@ -422,11 +426,20 @@ impl Peers {
         self.watched.get(&peer).filter(|it| !it.round_trips.is_empty()).map(|it| it.fastest.0)
     }
 
+    /// Measures queues against each peer's next answer, and no earlier one.
+    pub fn forget_distances(&mut self) {
+        for watched in self.watched.values_mut() {
+            watched.has_new_route = true;
+        }
+    }
+
     /// How much longer the answer to the probe with `nonce` has taken than the fastest answer of `peer`.
     pub fn queueing(&mut self, now: Time, peer: ValidatorIndex, nonce: Nonce) -> Option<Duration> {
         let watched = self.watched.get_mut(&peer).filter(|it| !it.round_trips.is_empty())?;
         let sample = now - nonce.time();
-        if sample <= watched.fastest.0 {
+        if watched.has_new_route {
+            watched.note_round_trip(now, sample);
+        } else if sample <= watched.fastest.0 {
             watched.fastest = (sample, now + FASTEST_ANSWER_LIFETIME);
         }
         Some(sample - watched.fastest.0)

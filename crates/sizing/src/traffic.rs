@@ -40,7 +40,7 @@ pub struct Bandwidth {
     pub out_mbit: f64,
     /// To relay, in its busiest slots: those whose leader is near it.
     pub peak_out_mbit: f64,
-    /// To lead, and to relay any other lanes meanwhile. With twice as much, it can send second copies when the network is lossy.
+    /// To lead, in one hop if it would choose that, and to relay any other lanes meanwhile. With twice as much, it can send second copies when the network is lossy.
     pub leading_mbit: f64,
     /// To send or receive, beside those, the lap that makes up for the nodes that fail at once.
     pub outage_mbit: f64,
@@ -170,6 +170,7 @@ fn bandwidth(cluster: &Cluster, samples: &[Sample], down: f64, rank: usize) -> B
     let forecasts = samples.iter().filter(|it| it.roles[rank] != Role::Down).map(|it| &it.forecast);
     let received = forecasts.clone().map(|forecast| stream.received_by(forecast, rank));
     let sent = forecasts.clone().map(|it| share(it.first_wave.load[rank]) * stream.to_leaf);
+    let direct = forecasts.clone().map(|it| it.direct_bytes[rank]).max().unwrap_or(0);
     let slots = forecasts.count().max(1) as f64;
     let (lanes, mean_sent) = (lanes(cluster), sent.clone().sum::<f64>() / slots);
     let for_other_lanes = (lanes - 1.0) * mean_sent;
@@ -181,7 +182,7 @@ fn bandwidth(cluster: &Cluster, samples: &[Sample], down: f64, rank: usize) -> B
         out_mbit: lanes * mbit(cluster, mean_sent),
         peak_out_mbit: mbit(cluster, sent.fold(0.0, f64::max) + for_other_lanes),
         leading_mbit: if member.stake > 0 {
-            mbit(cluster, stream.whole + for_other_lanes)
+            mbit(cluster, stream.whole.max(direct as f64) + for_other_lanes)
         } else {
             0.0
         },

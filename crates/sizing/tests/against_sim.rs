@@ -19,7 +19,7 @@ const SMALL: &str = "
     validators.count = 60
     blocks.size = '400kB'
     protocol.repair = false
-    # The planner models relayed blocks only.
+    # The planner's risks are those of relayed blocks.
     protocol.direct = false
 ";
 
@@ -275,13 +275,14 @@ fn it_predicts_the_traffic_from_the_busiest_node() {
 
 // Bug 716.
 #[test]
-#[should_panic(expected = "the planner understates")]
 fn it_predicts_the_traffic_of_a_leader_that_sends_in_one_hop() {
     let case = Case::new("validators.stake = 'equal'", CALM).set("validators.count=8");
     let case = case.set("protocol.direct=true").set("blocks.size=40kB");
     let block_mbit = 40_000.0 * 8.0 / 0.4 / 1e6;
-    let predicted = case.plan().traffic.validators[0].peak_out_mbit / block_mbit;
+    let predicted = case.plan().traffic.validators[0].leading_mbit / block_mbit;
     assert!(predicted >= 7.0, "the planner understates seven copies as {predicted}");
+    let relayed = case.set("protocol.direct=false").plan().traffic.validators[0].leading_mbit;
+    assert!(predicted < 12.0 && relayed / block_mbit < 3.0, "{predicted}, and {relayed} Mbit/s");
 }
 
 #[test]

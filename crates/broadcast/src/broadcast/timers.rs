@@ -24,6 +24,9 @@ const MOST_LATENESS: Duration = ms(25);
 /// A node that is run later than that keeps this many bytes of blocks in flight, or six largest blocks if that is more.
 const STARVED_BYTES: usize = 48_000_000;
 
+/// A node that has not caught up with its socket for this long is overloaded. No burst or pause leaves so much to read.
+const STARVED_AFTER: Duration = ms(2000);
+
 /// The timers, in the order in which one tick runs them.
 #[derive(Clone, Copy, VariantArray)]
 enum Timer {
@@ -53,6 +56,7 @@ impl Broadcast {
         if now - self.next_deadline(link) > MOST_LATENESS {
             self.limit_memory(link);
         }
+        self.feedback.service.is_starved = link.out.gauge.behind_for() > STARVED_AFTER;
         let sends_due = self
             .leader
             .wake_at()
@@ -196,6 +200,9 @@ impl Broadcast {
         let declared = pace::common_link(&env.cluster, slot).min(env.link_rate);
         out.gauge
             .judge(env.now, declared.min(pace::FASTEST_USEFUL_LINK).times(LEAST_SHARE_OF_DECLARED));
+        if out.gauge.take_new_routes() {
+            out.peers.forget_distances();
+        }
     }
 
     fn sweep(&mut self, link: &mut Link) {

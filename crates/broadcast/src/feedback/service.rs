@@ -45,6 +45,8 @@ pub struct Service {
     window: usize,
     /// The bytes a second that the waves carried when they last failed, and when that was.
     carried: Option<(f64, Time)>,
+    /// Whether the node has long been unable to read all that comes. It may then see no slot in time to judge it.
+    pub is_starved: bool,
 }
 
 impl Service {
@@ -63,7 +65,7 @@ impl Service {
         while self.recent.len() > self.window + waiting {
             self.recent.pop_first();
         }
-        if fails_at < Time::NEVER && self.is_overloaded(env.now) {
+        if fails_at < Time::NEVER && self.have_waves_failed(env.now) {
             let failed = self.fresh(env.now).filter(|verdict| env.now >= verdict.fails_at);
             let bytes =
                 median(failed.filter_map(|verdict| verdict.useful_bytes).collect()).unwrap_or(0);
@@ -102,8 +104,12 @@ impl Service {
         percents.get(1).copied()
     }
 
-    /// Whether the waves have failed to bring most of the recent blocks.
     pub fn is_overloaded(&self, now: Time) -> bool {
+        self.is_starved || self.have_waves_failed(now)
+    }
+
+    /// Whether the waves have failed to bring most of the recent blocks.
+    fn have_waves_failed(&self, now: Time) -> bool {
         let counted = || self.fresh(now).filter(|it| now >= it.counts_from).take(self.window);
         let failed = counted().filter(|verdict| now >= verdict.fails_at).count();
         failed * SLOTS_KEPT >= FAILED_SLOTS * counted().count().max(SLOTS_KEPT)

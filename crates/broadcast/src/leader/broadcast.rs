@@ -308,6 +308,9 @@ impl Broadcast {
                 led.requested.extend(publication.awaits_signer().then_some(self.slot));
                 return go_on.into_iter().chain(code_more).min();
             }
+            if self.first_wave.sets.is_empty() {
+                self.throttle.claim_turn(env, out, &sets[0]);
+            }
             let waiting = (publication.waiting_sets(env), publication.feed == Feed::Open);
             let taken = self.first_wave.sets.len() * env.cluster.settings().coding.set_bytes();
             let unsent = (publication.len - taken, publication.feed == Feed::Open);

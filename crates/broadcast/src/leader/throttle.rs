@@ -11,13 +11,15 @@
 //!                    └──────── it does not ──────────► refused
 //! ```
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use kestrel_link::io::counters::Counter;
 use kestrel_link::io::env::Env;
 use kestrel_link::io::outputs::Outputs;
 use kestrel_link::time::Time;
-use kestrel_shred::Slot;
+use kestrel_link::wire::packet::{Body, Route};
+use kestrel_shred::{CodedSet, Slot};
 
 use super::broadcast::Shared;
 use super::links::Links;
@@ -32,6 +34,9 @@ use crate::policy::{CALM_DOUBLING_TIME, HANDLING_TIME, REVIEW_PERIOD, SEEN_WITHI
 /// The capacity of a full network wavers by up to this factor. If a smaller rise let a block that has missed its turn
 /// go after all, that block would spoil the one that has the turn.
 const WAVERING: f64 = 1.5;
+
+/// At the promised loss, one claim in 2,000 loses all of these.
+const SHREDS_OF_A_CLAIM: usize = 4;
 
 #[derive(Clone, Copy)]
 enum Turn {
@@ -175,6 +180,18 @@ impl Throttle {
         let way = rival.and_then(|it| out.peers.round_trip(it)).map_or(SEEN_WITHIN, |it| it / 2);
         let is_too_late = env.now + way + HANDLING_TIME >= ready_at + env.cluster.clock().slot_len;
         shared.has_later_block || (next > self.slot && rival != env.me && is_too_late)
+    }
+
+    /// Shows the `first` set of a block that needs a turn straight to the next leader, as [`Self::must_yield`] expects.
+    /// The relays' queues would hold it up.
+    pub(super) fn claim_turn(&self, env: &Env, out: &mut Outputs, first: &Arc<CodedSet>) {
+        let next = env.cluster.signer(env.lanes().later(self.slot, 1));
+        let next = next.and_then(|key| env.cluster.index_of(key)).filter(|&it| Some(it) != env.me);
+        if let Some(next) = next.filter(|_| self.links.is_limited() && self.is_over_capacity(env)) {
+            for index in first.header().shape.indices().take(SHREDS_OF_A_CLAIM) {
+                out.send(env, next, Body::Shred(Route::Push, first.shared_shred(index).into()));
+            }
+        }
     }
 
     /// Whether the block has missed its turn, so that it is sent only if the capacity rises in time.

@@ -50,7 +50,7 @@ pub struct Planner<'a> {
     pub wants: &'a Wants,
     pub deadlines: &'a Deadlines,
     pub equivocations: &'a Equivocations,
-    /// The peers have long had blocks of this slot or later ones, so its broadcast is over.
+    /// The peers have long had blocks of this slot or later ones.
     pub long_over: Option<Slot>,
     pub first_to_fill: Slot,
     pub room: Room,
@@ -124,8 +124,20 @@ impl Planner<'_> {
     fn want(&self, block: BlockRef, trust: Trust, named_at: Time) -> Want {
         let (class, with_shreds) = self.class(block.slot);
         let is_overdue = self.equivocations.has(block.slot)
-            || (trust.is_named() && Some(block.slot) <= self.long_over);
+            || (trust.is_named() && self.is_long_over(block.slot));
         Want { is_overdue, with_shreds, ..Want::new(block, trust, class, named_at) }
+    }
+
+    /// The peers' tips are of any lanes. Where the client opens the slots, one that it has opened since such a tip's is
+    /// of a lane that lags, and has its own time.
+    fn is_long_over(&self, slot: Slot) -> bool {
+        let (schedule, lanes) = (self.env.schedule(), self.env.lanes());
+        let lags = |tip| {
+            lanes.lane_of(tip) != lanes.lane_of(slot)
+                && schedule.start(tip) < schedule.start(slot)
+                && schedule.start(slot) < Time::NEVER
+        };
+        self.long_over.is_some_and(|tip| slot <= tip && !lags(tip))
     }
 
     /// Wants a block that the store has found damaged, or that fills in the chain.

@@ -584,7 +584,6 @@ fn a_node_is_pushed_what_it_turns_out_to_lack_when_its_lane_is_opened() {
 
 // Bug 846.
 #[test]
-#[should_panic(expected = "it was asked for")]
 fn an_awaited_block_of_a_lane_that_lags_is_left_to_its_wave() {
     let mut net = by_consensus();
     for lane in [1, 2] {

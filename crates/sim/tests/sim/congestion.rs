@@ -84,6 +84,21 @@ fn an_overloaded_network_delivers_most_of_what_it_carries_and_says_how_much_that
     }
 }
 
+// Bug 904.
+#[test]
+fn no_two_leaders_of_an_overloaded_network_take_the_same_turn() {
+    for seed in ["seed=1", "seed=5"] {
+        let record =
+            run_halved(OVERSTATED, &["network.link_mbit=49", "slots=60", "settle_s=4", seed]);
+        let settled = record.script.time_of(SETTLED as f64);
+        let entries = record.parts[0].entries.iter().filter(|it| it.at >= settled);
+        let sent =
+            Vec::from_iter(entries.filter(|it| matches!(it.event, RecordEvent::Sent { .. })));
+        // A block takes these links 1.6 s.
+        assert!(sent.windows(2).all(|it| it[1].at - it[0].at > 800_000), "{seed}: {sent:?}");
+    }
+}
+
 #[test]
 fn lanes_that_together_overload_the_network_deliver_most_of_what_it_carries() {
     // Each block is small, but their 10 MB/s need links of about 140 Mbit/s.

@@ -3,6 +3,7 @@
 use std::num::NonZeroUsize;
 
 use kestrel_check::check;
+use kestrel_scenario::record::{Record, RecordEvent};
 use kestrel_scenario::scenario::Scenario;
 use kestrel_sim::Options;
 
@@ -58,4 +59,40 @@ fn stalls_make_no_leader_refuse_a_block() {
     };
     let stalls = String::from_iter((8..24).step_by(3).map(stall));
     (1..=3).for_each(|seed| assert_no_limit(&stalls, &[&format!("seed={seed}")]));
+}
+
+/// Runs in which every route grows and begins to lose the promised share at the same moment.
+fn longer_lossy_routes(seeds: u64) -> impl Iterator<Item = Record> {
+    (1..=seeds).zip([20, 10, 20, 35, 60].into_iter().cycle()).map(|(seed, delay_ms)| {
+        let scenario = format!(
+            "{ROOMY}seed = {seed}
+            fault = [
+                {{ kind = 'slow', from_slot = 8, share = 1.0, delay_ms = {delay_ms} }},
+                {{ kind = 'weather', from_slot = 8, loss = 0.15 }},
+            ]"
+        );
+        let options = Options { threads: NonZeroUsize::new(1), events: None };
+        kestrel_sim::run(Scenario::parse(&scenario).unwrap(), &options, |_, _| {}).unwrap().record
+    })
+}
+
+// Bug 1030.
+#[test]
+fn longer_routes_that_begin_to_lose_packets_make_no_leader_refuse_a_block() {
+    for record in longer_lossy_routes(10) {
+        let entries = record.parts[0].entries.iter();
+        let sent = entries.filter(|it| matches!(it.event, RecordEvent::Sent { .. })).count();
+        let report = check(&record);
+        let mut settled = report.per_block.iter().filter(|it| it.height >= 18);
+        assert!(sent == 30 && settled.all(|it| it.within_1s_of_last_byte == 1.0), "{report}");
+    }
+}
+
+// Bug 1150.
+#[test]
+#[should_panic(expected = "a block was late")]
+fn longer_routes_that_begin_to_lose_packets_make_no_block_late() {
+    for report in longer_lossy_routes(30).map(|record| check(&record)) {
+        assert!(report.passed(), "a block was late:\n{report}");
+    }
 }

@@ -159,7 +159,6 @@ fn no_block_is_refused_once_the_links_have_mended() {
 
 // Bug 430.
 #[test]
-#[should_panic(expected = "did not say that they were overloaded")]
 fn a_node_with_a_small_part_of_the_processor_that_it_needs_says_so() {
     // It needs a share of about 0.015.
     for share in [0.003, 0.001] {

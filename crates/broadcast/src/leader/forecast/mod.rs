@@ -22,6 +22,7 @@ use kestrel_shred::{Shape, Slot};
 use super::links::Links;
 use super::outlook::Outlook;
 use super::routing::FirstWavePlan;
+use super::routing::hops::{self, Vantage};
 use super::routing::rate::to_full_margin;
 use super::send::first_wave::{MOST_TAIL_EXTRA, tail_extra};
 use super::send::laps::lap_size;
@@ -112,6 +113,8 @@ pub struct Forecast {
     pub laps: Vec<Wave>,
     /// The share of an ordinary link that carriers let all lanes' first waves fill, if they limit that.
     pub carried_share: Option<f64>,
+    /// By rank: the bytes that the member would send in the leader's place, if it sent the block in one hop; 0 if it would not.
+    pub direct_bytes: Vec<usize>,
 }
 
 impl Forecast {
@@ -171,6 +174,7 @@ impl Forecast {
             tail_shreds: tail_shreds.min(most_extra) as usize,
             carried_share: limited
                 .map(|it| it.fastest_stream().0 as f64 / pace::common_link(cluster, slot).0 as f64),
+            direct_bytes: direct_bytes(&env, slot, situation),
             first_wave,
             laps: laps(&env, slot, situation.loss, sets, lap),
         }
@@ -187,6 +191,24 @@ pub fn led_lanes(cluster: &Cluster, slot: Slot) -> usize {
     let epoch = cluster.epoch(slot);
     let listed = Some(epoch.spec().leaders.len()).filter(|&count| count > 0);
     cluster.lanes().count().min(listed.unwrap_or(epoch.staked().len()))
+}
+
+fn direct_bytes(env: &Env, slot: Slot, situation: Situation) -> Vec<usize> {
+    let Situation { block_bytes, loss, round_trips, .. } = situation;
+    let members = env.cluster.epoch(slot).members();
+    let heads =
+        members.iter().zip(round_trips).filter(|(it, _)| it.stake > 0 && Some(it.index) != env.me);
+    let to_heads = hops::farthest_head(heads.filter_map(|(_, &time)| time).collect());
+    let outlook = Outlook { comes_whole: false, ..Outlook::of_given(block_bytes) };
+    let first_set = block_bytes.min(env.cluster.settings().coding.set_bytes());
+    let bytes = hops::wire_bytes(env, loss, block_bytes) * (members.len() - 1);
+    let of_link = |mbit: u32| {
+        let link =
+            if mbit == 0 { pace::common_link(&env.cluster, slot) } else { Rate::mbit(mbit.into()) };
+        let vantage = Vantage { link, loss, to_heads };
+        bytes * usize::from(hops::is_direct_sooner(env, vantage, slot, outlook, (first_set, true)))
+    };
+    members.iter().map(|it| of_link(it.link_mbit)).collect()
 }
 
 fn first_wave(

@@ -28,13 +28,32 @@ pub(in crate::leader) fn goes_direct(
     out: &Outputs,
     slot: Slot,
     outlook: Outlook,
+    unsent: (usize, bool),
+) -> bool {
+    let (link, to_heads) = (own_link(env, out, slot), round_trip_to_heads(env, out, slot));
+    is_direct_sooner(env, Vantage { link, loss: loss(out), to_heads }, slot, outlook, unsent)
+}
+
+/// What a leader knows of its own link and paths.
+#[derive(Clone, Copy)]
+pub(in crate::leader) struct Vantage {
+    pub link: Rate,
+    pub loss: f64,
+    pub to_heads: Duration,
+}
+
+/// Like [`goes_direct`], for any leader.
+pub(in crate::leader) fn is_direct_sooner(
+    env: &Env,
+    Vantage { link, loss, to_heads }: Vantage,
+    slot: Slot,
+    outlook: Outlook,
     (unsent, is_open): (usize, bool),
 ) -> bool {
     let copies = env.cluster.epoch(slot).members().len() as u32 - 1;
-    let link = own_link(env, out, slot);
     let relayed = link.min(pace::first_wave_link(&env.cluster, slot));
     let extra_time = |bytes| {
-        let bytes = wire_bytes(env, out, bytes);
+        let bytes = wire_bytes(env, loss, bytes);
         (link.time_for(bytes) * copies).saturating_sub(relayed.time_for(bytes))
     };
     let queued = match is_open {
@@ -44,7 +63,7 @@ pub(in crate::leader) fn goes_direct(
     };
     env.cluster.settings().direct
         && extra_time(outlook.likely_bytes) <= env.schedule().pace().mul_f64(DIRECT_SHARE_OF_SLOT)
-        && extra_time(queued) <= round_trip_to_heads(env, out, slot) / 2 + TIME_AT_A_HEAD
+        && extra_time(queued) <= to_heads / 2 + TIME_AT_A_HEAD
 }
 
 /// The same for a block of which nothing has been sent, and only the `outlook` is known.
@@ -75,9 +94,16 @@ pub(in crate::leader) fn probe_gap(
 
 /// How many shreds of a set a member is sent directly.
 pub(crate) fn direct_shreds(env: &Env, out: &Outputs, shape: Shape) -> usize {
+    shreds_at_loss(env, loss(out), shape)
+}
+
+fn loss(out: &Outputs) -> f64 {
+    out.peers.loss_with_margin(DIRECT_MARGIN / 2.0).unwrap_or(PROMISED_LOSS)
+}
+
+fn shreds_at_loss(env: &Env, loss: f64, shape: Shape) -> usize {
     let settings = env.cluster.settings();
-    let delivery = 1.0 - out.peers.loss_with_margin(DIRECT_MARGIN / 2.0).unwrap_or(PROMISED_LOSS);
-    let for_loss = enough_shreds(shape.data(), delivery, DIRECT_MARGIN).ceil() as usize;
+    let for_loss = enough_shreds(shape.data(), 1.0 - loss, DIRECT_MARGIN).ceil() as usize;
     let fixed = usize::from(settings.shreds_per_set) * shape.data() / settings.coding.full().data();
     for_loss.max(fixed).min(shape.total())
 }
@@ -94,7 +120,11 @@ pub(in crate::leader) fn recipients(env: &Env, out: &Outputs, slot: Slot) -> Vec
 /// The round trip to the farthest of the heads that a small block would have; zero if none has been measured.
 pub(in crate::leader) fn round_trip_to_heads(env: &Env, out: &Outputs, slot: Slot) -> Duration {
     let staked = env.cluster.epoch(slot).staked().iter();
-    let mut round_trips = Vec::from_iter(staked.filter_map(|it| out.peers.round_trip(it.index)));
+    farthest_head(staked.filter_map(|it| out.peers.round_trip(it.index)).collect())
+}
+
+/// The same, from the `round_trips` to the other members with stake.
+pub(in crate::leader) fn farthest_head(mut round_trips: Vec<Duration>) -> Duration {
     round_trips.sort_unstable();
     // A minority that delays its answers must not make relaying look slow.
     round_trips.truncate(round_trips.len() / 2 + 1);
@@ -112,10 +142,10 @@ fn own_link(env: &Env, out: &Outputs, slot: Slot) -> Rate {
 }
 
 /// What one member's copy of this many `bytes` takes on the link.
-fn wire_bytes(env: &Env, out: &Outputs, bytes: usize) -> usize {
+pub(in crate::leader) fn wire_bytes(env: &Env, loss: f64, bytes: usize) -> usize {
     let settings = env.cluster.settings();
     let of_set = |shape: Shape| {
-        let shreds = direct_shreds(env, out, shape);
+        let shreds = shreds_at_loss(env, loss, shape);
         let whole =
             shreds.div_ceil(if settings.bare_shreds { whole_shred_spacing(shape) } else { 1 });
         whole * Shred::len_in_set_of(shape.total())
