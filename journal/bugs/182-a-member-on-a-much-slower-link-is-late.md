@@ -12,15 +12,17 @@ so no later wave could be in time. With blocks of 370 kB it has room, and is sti
 
 ## Fix
 
-None. Left to try: pace the later waves for each recipient's link, and have `kestrel plan` refuse a link that takes 1 s longer for a block than the common one does.
+Partners now push at each recipient's pace. On twelve seeds, blocks of 370 kB were all on time, two seeds were late at 500 kB, and all at 700 kB.
+`kestrel plan` refuses a link that takes 0.5 s longer for a block's waves than the common one does. Such a member is still late. With 1 MB on 8 Mbit/s only a slower leader could help it.
 
 ## Tests
 
 `late_blocks::a_member_on_a_much_slower_link_than_the_others_is_on_time` is expected to fail.
+`it_flags_a_slow_link_that_carries_the_stream_but_no_block_in_time` checks the planner against the simulator.
 
 ## Cost
 
-None.
+With long slots, the planner refuses more links.
 
 ## Failed tries
 

@@ -19,3 +19,13 @@ The planner's tests against the simulator found this.
 It takes over the bound on the width from `it_finds_the_loss_at_which_blocks_become_late`, which was wrong: that wanted the chance to go from 0.01% to 99.9% within twelve points, and the simulator's does not.
 
 **Cost.** A plan for over 25% loss takes up to nine times as long.
+
+## Blocks that go in one hop
+
+**Cause.** The planner took every block to be relayed, and so counted one copy where a leader of eight sends seven.
+
+**Fix.** It asks the leader's own rule, with each member's link, and counts every copy in the bandwidth to lead. Its chances of a late block are still those of a relayed one.
+
+**Test.** `it_predicts_the_traffic_of_a_leader_that_sends_in_one_hop`, which also checks the old figure of under three copies with `direct = false`.
+
+**Cost.** None.

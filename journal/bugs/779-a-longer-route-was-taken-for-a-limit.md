@@ -39,6 +39,6 @@ The released rule held on 13. Most of these differences are within chance, and t
 Having repair yield to a harmless delay gave 3 of 10. Keeping a limit from rising while sets fall short made a mended node catch up too slowly.
 So did having repair yield for 3 s after a shortfall (10.8 s, where 10 are allowed), and it now yields for 1 s.
 
-With four times the load that 30 nodes carry, four seeds delivered 78 to 97% of the capacity, where the released rule delivered 89 to 103%. The cause of that cost is not known.
+With four times the load that 30 nodes carry, four seeds delivered 78 to 97% of the capacity, where the released rule delivered 89 to 103%. That was [bug 904](904-overload-delivers-too-little.md).
 
-**What is left.** If sets fall short for another reason at about the time of a delay, the two are still taken for a limit.
+**What is left.** If sets fall short for another reason at about the time of a delay, the two are still taken for a limit: see [bug 1030](1030-loss-confirmed-a-false-limit.md).

@@ -71,6 +71,7 @@ impl Plan {
             writeln!(f, "  {label:<48}{least:>10.1}{median:>10.1}{most:>10.1}")
         };
         row("to receive", |it| it.in_mbit)?;
+        row("to receive a block that is sent at once", |it| it.burst_mbit)?;
         row("to relay, in the mean", |it| it.out_mbit)?;
         row("to relay, in its busiest slots", |it| it.peak_out_mbit)?;
         row("to lead (twice this allows second copies)", |it| it.leading_mbit)?;

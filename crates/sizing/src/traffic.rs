@@ -12,6 +12,9 @@ use serde::Serialize;
 
 use crate::sample::{Role, Sample, epoch, mean};
 
+/// No leader waits for a slow link. Partners push what that has dropped, and need half of the second to find out what.
+const MOST_SECONDS_BEHIND: f64 = 0.5;
+
 /// What first waves cost.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Traffic {
@@ -44,6 +47,8 @@ pub struct Bandwidth {
     pub leading_mbit: f64,
     /// To send or receive, beside those, the lap that makes up for the nodes that fail at once.
     pub outage_mbit: f64,
+    /// To receive a block in time that leaves its leader at once, at the pace of an ordinary link.
+    pub burst_mbit: f64,
     /// Whether its link is below [`Self::needed_mbit`].
     pub too_slow: bool,
 }
@@ -51,7 +56,9 @@ pub struct Bandwidth {
 impl Bandwidth {
     /// The slowest link that carries all of this.
     pub fn needed_mbit(&self) -> f64 {
-        (self.in_mbit.max(self.leading_mbit) + self.outage_mbit).max(self.peak_out_mbit)
+        (self.in_mbit.max(self.leading_mbit) + self.outage_mbit)
+            .max(self.peak_out_mbit)
+            .max(self.burst_mbit)
     }
 }
 
@@ -164,6 +171,13 @@ fn outage_bytes(cluster: &Cluster, forecast: &Forecast, down: f64) -> f64 {
     bytes.sum::<usize>() as f64
 }
 
+/// The slowest link that carries these `bytes` in time, if they are sent as fast as an ordinary link allows.
+fn burst_mbit(cluster: &Cluster, bytes: f64) -> f64 {
+    let common = epoch(cluster).common_link_mbit().map_or(f64::INFINITY, f64::from);
+    let mbit = 8e-6 * bytes;
+    mbit / (mbit / common + MOST_SECONDS_BEHIND)
+}
+
 fn bandwidth(cluster: &Cluster, samples: &[Sample], down: f64, rank: usize) -> Bandwidth {
     let member = &epoch(cluster).members()[rank];
     let stream = Stream::new(&samples[0].forecast, OVERHEAD_BYTES);
@@ -174,6 +188,7 @@ fn bandwidth(cluster: &Cluster, samples: &[Sample], down: f64, rank: usize) -> B
     let slots = forecasts.count().max(1) as f64;
     let (lanes, mean_sent) = (lanes(cluster), sent.clone().sum::<f64>() / slots);
     let for_other_lanes = (lanes - 1.0) * mean_sent;
+    let outage = outage_bytes(cluster, &samples[0].forecast, down);
     let mut bandwidth = Bandwidth {
         key: *cluster.key(member.index),
         stake: member.stake,
@@ -186,7 +201,8 @@ fn bandwidth(cluster: &Cluster, samples: &[Sample], down: f64, rank: usize) -> B
         } else {
             0.0
         },
-        outage_mbit: lanes * mbit(cluster, outage_bytes(cluster, &samples[0].forecast, down)),
+        outage_mbit: lanes * mbit(cluster, outage),
+        burst_mbit: burst_mbit(cluster, lanes * (stream.to_leaf + outage)),
         too_slow: false,
     };
     bandwidth.too_slow =

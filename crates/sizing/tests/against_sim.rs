@@ -295,6 +295,21 @@ fn it_flags_links_that_cannot_carry_the_blocks() {
     assert!(case(5).failures(is_late) >= 0.7 && case(100).failures(is_late) == 0.0);
 }
 
+// Bug 182.
+#[test]
+fn it_flags_a_slow_link_that_carries_the_stream_but_no_block_in_time() {
+    let keys =
+        "slot_ms = 4000\nnetwork.link_mbit = 100\nnetwork.top_link_mbit = 8\nblocks.feed = 'burst'";
+    let case = Case::new(keys, Conditions { loss: 0.05, ..CALM }).set("validators.count=10");
+    let accepted = [150, 250, 350, 500, 700, 1000].map(|size| {
+        let case = case.set("validators.stake='zipf:0.7'").set(&format!("blocks.size={size}kB"));
+        let is_accepted = case.plan().feasible;
+        assert!(!is_accepted || case.failures(is_late) == 0.0, "{size} kB are accepted, and late");
+        is_accepted
+    });
+    assert!(accepted[1], "{accepted:?}");
+}
+
 #[test]
 fn with_lanes_it_predicts_the_traffic_to_each_node() {
     for (shape, conditions) in TREE_SHAPES.into_iter().flat_map(|it| [(it, CALM), (it, PROMISE)]) {
