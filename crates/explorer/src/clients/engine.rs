@@ -56,13 +56,16 @@ async fn catch_up(client: &Client) {
     // No later root will show the node its mistake.
     let is_stuck =
         |it: Client| world.is_stalled(it.lane) && !it.model().running.wrong_roots.is_empty();
+    // Its tips may each have been part of a cut that was behind the root in another lane, which tells the node nothing.
+    let is_named_in_parts =
+        world.is_calm.get() && !plan.lanes.is_one() && client.engine().cuts.accepted != cut;
     if cut.iter().all(Option::is_none) && !client.model().running.was_told {
         client.name_last_root().await;
     } else if is_joining(client) {
         join(client).await;
     } else if world.is_calm.get() && client.in_each_lane().any(is_stuck) {
         client.name_last_root().await;
-    } else if client.in_each_lane().any(is_unnamed) && !world.mishap(0.7) {
+    } else if (is_named_in_parts || client.in_each_lane().any(is_unnamed)) && !world.mishap(0.7) {
         client.name_root(&cut, Claim::Final).await;
     }
 }

@@ -61,6 +61,9 @@ impl Client {
         if answer.is_ok() || checks.iter().all(Result::is_err) {
             checks.into_iter().for_each(|checked| self.world.judge(self.me, checked));
         }
+        if answer.is_ok() {
+            self.engine().cuts.accepted = cut.into();
+        }
         answer.is_ok()
     }
 

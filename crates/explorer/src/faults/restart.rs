@@ -108,6 +108,9 @@ fn replace_disk(world: &World, node: usize, image: Image, stored: PerLane<Stored
         member.models[lane].borrow_mut().stored = stored[lane].clone();
     }
     let machine = member.machine.borrow();
+    let (mut lost, kept) = (machine.image().files(), image.files());
+    lost.retain(|path, size| path.starts_with(BLOCKS) && kept.get(path) != Some(size));
+    member.note(|it| it.harmed_segments.extend(lost.keys().cloned()));
     machine.disk.machine().image = image;
     // A new disk is set up with the right archive.
     machine.mount.iter().for_each(|mount| *mount.impostor.lock() = None);
@@ -196,11 +199,12 @@ pub fn damage(world: &World, node: usize) {
 
 /// Notes that a file may have lost both copies of a page. Only a segment has anything that a recovery cannot make again.
 fn note_ruin(world: &World, node: usize, path: &Path) {
+    world.nodes[node]
+        .note(|it| it.harmed_segments.extend(path.starts_with(BLOCKS).then(|| path.into())));
     for lane in world.plan.lanes.iter() {
         let stored = &mut world.nodes[node].models[lane].borrow_mut().stored;
         stored.ruined_files.insert(path.into());
         if path.starts_with(BLOCKS) {
-            stored.harmed_segments.insert(path.into());
             (stored.may_lose_records, stored.is_log_ruined, stored.floor) = (true, true, None);
             stored
                 .damaged_slots
@@ -295,7 +299,7 @@ fn recover(world: &World, node: usize) {
             // What an earlier recovery has reported excuses no further loss.
             report.incomplete.retain(|it| !member.whole().stored.lost_files.contains(it));
             member.note(|model| model.stored.lost_files.extend(report.incomplete.clone()));
-            let harmed = member.whole().stored.harmed_segments.clone();
+            let harmed = member.whole().harmed_segments.clone();
             let is_archive_harmed = member.whole().is_archive_harmed;
             let is_explained = |it: &PathBuf| {
                 // If the last segment is lost, nothing says how many there were.

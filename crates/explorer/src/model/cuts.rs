@@ -15,11 +15,13 @@ pub struct Cuts {
     /// Each with whether it must be saved at once.
     named: Vec<(Cut, bool)>,
     saved: Cut,
+    /// The latest that the node has accepted.
+    pub accepted: Cut,
 }
 
 impl Cuts {
     pub fn starting_at(saved: &[Option<BlockRef>]) -> Self {
-        Self { named: Vec::new(), saved: saved.into() }
+        Self { saved: saved.into(), ..Self::default() }
     }
 
     pub fn name(&mut self, cut: &[Option<BlockRef>], is_at_once: bool) {

@@ -53,8 +53,6 @@ pub struct Stored {
     pub damaged_files: BTreeSet<PathBuf>,
     /// Those of them with more damage than one sector, which may have lost both copies of a record.
     pub ruined_files: BTreeSet<PathBuf>,
-    /// The segments that have ever been ruined. A recovery may call only those incomplete.
-    pub harmed_segments: BTreeSet<PathBuf>,
     /// The segments that a recovery has called incomplete.
     pub lost_files: BTreeSet<PathBuf>,
     /// Whether a segment has been ruined since the last start. The next may lack any of its records.
@@ -119,6 +117,8 @@ pub struct NodeModel {
     pub disk_excused_until: Time,
     /// The same for an archive that is down or is not the node's own.
     pub archive_excused_until: Time,
+    /// The segments that have been ruined on any of its disks, or lost with one. A recovery may call only those incomplete.
+    pub harmed_segments: BTreeSet<PathBuf>,
     /// Whether an object of its archive has been tampered with.
     pub is_archive_harmed: bool,
 }
