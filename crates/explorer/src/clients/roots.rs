@@ -32,11 +32,18 @@ impl Client {
 
     /// Returns whether the node has accepted the cut.
     pub async fn name_root(&self, cut: &[Option<BlockRef>], claim: Claim) -> bool {
+        // Once the node has a root, a lane that was given no start has begun at genesis.
+        let has_root = self.in_each_lane().any(|it| it.model().stored.root.is_some());
+        let takes_start = |model: &NodeModel| {
+            !has_root || model.stored.root.is_some() || !model.stored.all_starts.is_empty()
+        };
         for (client, &tip) in self.in_each_lane().zip(cut) {
             let model = &mut *client.model();
             model.running.roots_asked.extend(tip);
             model.running.was_told |= tip.is_none();
-            if let (Some(start), Claim::Start) = (tip, claim) {
+            if let (Some(start), Claim::Start) = (tip, claim)
+                && takes_start(model)
+            {
                 model.stored.ask_start(start);
             }
         }
@@ -53,8 +60,9 @@ impl Client {
         let is_at_once = self.in_each_lane().zip(cut).all(is_held);
         self.engine().cuts.name(cut, is_at_once);
         let answer = self.call_with(cut, claim).await;
-        let check = if is_start { NodeModel::check_start } else { NodeModel::check_root };
         let checks = Vec::from_iter(self.in_each_lane().zip(cut).filter_map(|(client, &tip)| {
+            let is_start = is_start && takes_start(&client.model());
+            let check = if is_start { NodeModel::check_start } else { NodeModel::check_root };
             Some(check(&mut client.model(), &client.ledger(), self.world.now(), tip?, &answer))
         }));
         // One tip that may be refused explains the refusal of all.

@@ -109,7 +109,9 @@ impl NodeModel {
         let sound = stored.moved.iter().filter(|it| !stored.damaged_slots.contains(&it.slot));
         let earliest = sound.map(|&it| read(it)).find(|it| !matches!(it, Err(Error::NotHeld(_))));
         stored.moved.insert(block);
-        if let Some(sets) = sets {
+        // The disk shows a block whose write has failed, until that write is undone.
+        let is_held = Some(block) <= stored.root || stored.forks.contains(&block);
+        if let Some(sets) = sets.filter(|_| is_held) {
             let archived = read(block);
             require!(archived.is_ok(), "deletes a block that its archive lacks", "{block}");
             require!(
