@@ -178,7 +178,7 @@ impl Args {
         let validator_file = self.dir.join("validators.toml");
         fs::write(&validator_file, toml::to_string(validators)?)?;
         if !self.no_ledger {
-            NoRootNote::in_folder(&self.dir).write()?;
+            NoRootNote::in_folder(&self.dir).write(validators.cluster)?;
         }
         let cluster = Cluster::new(validators.clone())?;
         for (node, keys) in (0..).zip(keys) {

@@ -8,9 +8,12 @@
 //! The cluster stops being new when any node has a root, perhaps long before another first starts. So that half of
 //! the word is a file which the nodes share, `validators.toml.launch` in the folder that holds their folders. A node on
 //! another machine cannot remove that file, so it counts only while every member has a loopback address.
+//! A node that first starts outside that folder removes the file at once, since it will not when it has a root.
 
+use std::ffi::OsStr;
 use std::fs;
 use std::io;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
@@ -19,6 +22,7 @@ use kestrel_node::{Cluster, ClusterId, PublicKey, Slot, Transport};
 const MARK: &str = "mark";
 const STAMP: &str = "stamp";
 const BOOT: &str = "boot";
+const HOME: &str = "home";
 
 /// Names the time from the machine's start to its end. It is empty where the system does not tell.
 fn boot_id() -> String {
@@ -40,6 +44,7 @@ impl LaunchNote {
         fs::create_dir(&self.dir)?;
         fs::write(self.dir.join(MARK), "")?;
         fs::write(self.dir.join(BOOT), boot_id())?;
+        fs::write(self.dir.join(HOME), self.home()?.as_os_str().as_bytes())?;
         fs::write(self.dir.join(STAMP), self.stamp()?)
     }
 
@@ -53,6 +58,7 @@ impl LaunchNote {
         if !self.dir.try_exists()? {
             return Ok(false);
         }
+        self.withdraw_if_away()?;
         let stamps = self.stamp().ok().zip(fs::read_to_string(self.dir.join(STAMP)).ok());
         let parent = fs::File::open(self.dir.join(".."))?;
         let removed = fs::remove_dir_all(&self.dir).and_then(|()| parent.sync_all());
@@ -65,6 +71,23 @@ impl LaunchNote {
 
     pub fn path(&self) -> &Path {
         &self.dir
+    }
+
+    /// The folder that holds the nodes' folders.
+    fn home(&self) -> io::Result<PathBuf> {
+        self.dir.join("../..").canonicalize()
+    }
+
+    /// Removes the cluster's [`NoRootNote`] if this note has been copied or moved away from that.
+    fn withdraw_if_away(&self) -> io::Result<()> {
+        let Ok(home) = fs::read(self.dir.join(HOME)) else { return Ok(()) };
+        let home = Path::new(OsStr::from_bytes(&home));
+        let NoRootNote(path) = NoRootNote::in_folder(home);
+        let is_own = fs::read_to_string(&path).is_ok_and(|it| it == self.cluster.to_string());
+        if is_own && self.home()? != home {
+            NoRootNote(path).remove();
+        }
+        Ok(())
     }
 
     fn stamp(&self) -> io::Result<String> {
@@ -97,8 +120,16 @@ impl NoRootNote {
         self.exists() && members.iter().all(|it| it.address.ip().to_canonical().is_loopback())
     }
 
-    pub fn write(&self) -> io::Result<()> {
-        fs::write(&self.0, "")
+    pub fn write(&self, cluster: ClusterId) -> io::Result<()> {
+        fs::write(&self.0, cluster.to_string())
+    }
+
+    fn remove(&self) {
+        if let Err(error) = fs::remove_file(&self.0)
+            && error.kind() != io::ErrorKind::NotFound
+        {
+            tracing::warn!(%error, "remove {}, since a block may be final", self.0.display());
+        }
     }
 
     fn exists(&self) -> bool {
@@ -109,11 +140,8 @@ impl NoRootNote {
     pub async fn remove_at_first_root(&self, node: &Transport) {
         let Some(node) = node.ledger().ok().filter(|_| self.exists()) else { return };
         let Ok(status) = node.status().await else { return };
-        if (status.root.is_some() || node.rooted_chain(Slot(0)).next().await.is_ok())
-            && let Err(error) = fs::remove_file(&self.0)
-            && error.kind() != io::ErrorKind::NotFound
-        {
-            tracing::warn!(%error, "remove {}, since a block is final", self.0.display());
+        if status.root.is_some() || node.rooted_chain(Slot(0)).next().await.is_ok() {
+            self.remove();
         }
     }
 }
@@ -130,7 +158,7 @@ mod tests {
     fn the_word_that_no_block_is_final_holds_only_on_one_machine() {
         let dir = tempfile::tempdir().unwrap();
         let note = NoRootNote::in_folder(dir.path());
-        note.write().unwrap();
+        note.write(ClusterId([1; 32])).unwrap();
         let holds_with = |other: &str| {
             let validators = ["127.0.0.1:7500", other].map(|address| Validator {
                 key: generate_key().public(),

@@ -224,3 +224,18 @@ async fn a_copy_of_the_word_that_no_block_is_final_does_not_count() {
     let status = net.up(1).await.status().await.unwrap();
     assert_eq!(status.not_ready, Some(NotReady::Unconfirmed));
 }
+
+// Bug 1104.
+#[tokio::test]
+async fn a_node_that_starts_in_a_copy_of_the_cluster_ends_the_word_that_no_block_is_final() {
+    let mut net = Devnet::init(1, 1);
+    std::fs::create_dir(net.path("copy")).unwrap();
+    for name in ["validators.toml", "node-0"] {
+        copy(&net, name, &format!("copy/{name}"));
+    }
+    let _copy = Signer(net.command("node --config copy/node-0/node.toml").spawn().unwrap());
+    net.up(0).await;
+    net.start(1);
+    let status = net.up(1).await.status().await.unwrap();
+    assert_eq!(status.not_ready, Some(NotReady::Unconfirmed));
+}
