@@ -62,6 +62,7 @@ impl Case {
         let file = ValidatorFile {
             protocol: self.scenario.settings().unwrap(),
             lanes: self.scenario.lanes.count,
+            slot_ms: self.scenario.slot_ms,
             max_block_bytes: self.scenario.max_block_len() as usize,
             ..made_up_file(&self.scenario).unwrap()
         };
