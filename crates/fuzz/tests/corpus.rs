@@ -22,7 +22,6 @@ mod no_kept_input_breaks {
 
 // Bug 320.
 #[test]
-#[should_panic(expected = "R2: relayed twice")]
 fn a_rebuilt_shred_that_names_map_2_is_not_relayed_again_under_that_map() {
     kestrel_fuzz::protocol(include_bytes!("open/relayed-twice"));
 }

@@ -11,7 +11,7 @@ pub(crate) mod queue;
 mod recipients;
 pub(crate) mod run;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use kestrel_link::cluster::epoch::ValidatorIndex;
@@ -23,10 +23,12 @@ use kestrel_link::wire::relay_map::RelayMapId;
 use kestrel_link::wire::shred_bitmap::ShredBitmap;
 use kestrel_shred::{CodedSet, Slot, VerifiedShred};
 
+use self::forward::children_owed;
 use self::maps::RelayMaps;
 use self::queue::{Inflow, Origin, RelayQueue, Wave};
 use self::recipients::RecipientBudgets;
 use self::run::{MAX_WAITING, Pause};
+use crate::tree::WaveTrees;
 use crate::tree::compute::TreeCompute;
 
 /// A node shows the first wave's map again whenever it has relayed this many more shreds under it. So the
@@ -36,26 +38,53 @@ const SHREDS_BETWEEN_COMPARISONS: usize = 256;
 /// A shred names a relay map that this node does not have.
 pub(crate) struct UnknownMap;
 
+/// Some indices of each set of a slot, by set number. The coding rule bounds those numbers.
+#[derive(Default)]
+struct Indices(Vec<ShredBitmap>);
+
+impl Indices {
+    /// Returns whether the index is new.
+    fn insert(&mut self, number: u16, index: u8) -> bool {
+        let number = usize::from(number);
+        self.0.resize(self.0.len().max(number + 1), ShredBitmap::default());
+        self.0[number].insert(index)
+    }
+
+    fn contains(&self, number: u16, index: u8) -> bool {
+        self.0.get(usize::from(number)).is_some_and(|indices| indices.contains(index))
+    }
+}
+
 #[derive(Default)]
 struct WaveRelay {
-    /// By set number, which the coding rule bounds: the indices that have been sent or queued.
-    relayed: Vec<ShredBitmap>,
+    /// The shreds that have been sent or queued.
+    relayed: Indices,
     /// How many have come from a parent, and how many have been rebuilt here.
     passed_on: usize,
     rebuilt: usize,
     queue: RelayQueue,
 }
 
-impl WaveRelay {
-    /// Notes that a shred is being relayed, and returns whether that is the first time.
-    fn claim(&mut self, number: u16, index: u8) -> bool {
-        let number = usize::from(number);
-        self.relayed.resize(self.relayed.len().max(number + 1), ShredBitmap::default());
-        self.relayed[number].insert(index)
-    }
+/// The shreds that have been queued under the first lap's name, by the wave down whose trees they go. That is the lap
+/// itself, or the first wave for those that were rebuilt from later waves (R3).
+#[derive(Default)]
+struct AsFirstLap(BTreeMap<RelayMapId, (Arc<WaveTrees>, Indices)>);
 
-    fn has_relayed(&self, number: u16, index: u8) -> bool {
-        self.relayed.get(usize::from(number)).is_some_and(|relayed| relayed.contains(index))
+impl AsFirstLap {
+    /// Notes one more, and returns the members to which another wave has taken it under that name (R2).
+    fn note(
+        &mut self,
+        (id, trees): (RelayMapId, &Arc<WaveTrees>),
+        me: ValidatorIndex,
+        shred: &VerifiedShred,
+    ) -> BTreeSet<ValidatorIndex> {
+        let (number, index) = (shred.signed_header().number, shred.index());
+        let earlier = self.0.values().filter(|(_, sent)| sent.contains(number, index));
+        let served = earlier.flat_map(|(trees, _)| children_owed(trees, me, shred));
+        let served = served.map(|child| child.validator).collect();
+        let (_, sent) = self.0.entry(id).or_insert_with(|| (trees.clone(), Indices::default()));
+        sent.insert(number, index);
+        served
     }
 }
 
@@ -64,6 +93,7 @@ struct SlotRelay {
     waves: BTreeMap<RelayMapId, WaveRelay>,
     /// Whether a parent has sent this node a shred under the default map.
     uses_default_map: bool,
+    as_first_lap: AsFirstLap,
 }
 
 /// What has one budget of bytes a second, across all its waves and versions.
@@ -90,7 +120,7 @@ impl Account {
 
 impl SlotRelay {
     fn has_relayed(&self, id: RelayMapId, number: u16, index: u8) -> bool {
-        self.waves.get(&id).is_some_and(|wave| wave.has_relayed(number, index))
+        self.waves.get(&id).is_some_and(|wave| wave.relayed.contains(number, index))
     }
 
     fn waiting(&self) -> usize {
@@ -166,13 +196,19 @@ impl Relay {
         shred: &VerifiedShred,
     ) {
         let (Some(me), Some(trees)) = (env.me, maps.trees(env, slot, id)) else { return };
-        let wave = self.slots.entry(slot).or_default().waves.entry(id).or_default();
-        let is_first = wave.claim(shred.signed_header().number, shred.index());
+        let state = self.slots.entry(slot).or_default();
+        let wave = state.waves.entry(id).or_default();
+        let is_first = wave.relayed.insert(shred.signed_header().number, shred.index());
         assert!(is_first, "R2: a shred is relayed once in each wave");
         out.count(Counter::RelayedShreds);
         wave.passed_on += 1;
         let is_time_to_compare = wave.passed_on.is_multiple_of(SHREDS_BETWEEN_COMPARISONS);
-        wave.queue.push(env, out, Wave { slot, id, trees, me }, shred.clone(), Origin::Parent);
+        let served = match id == RelayMapId::later_wave(0) {
+            true => state.as_first_lap.note((id, trees), me, shred),
+            false => BTreeSet::new(),
+        };
+        let of = Wave { slot, id, trees, me };
+        wave.queue.push(env, out, of, shred.clone(), Origin::Parent, served);
         self.note_queued(env, out);
         if id == RelayMapId::FIRST_WAVE && is_time_to_compare {
             maps.show_again(env, out, slot);
@@ -214,10 +250,17 @@ impl Relay {
         let wave = state.waves.entry(id).or_default();
         let before = wave.rebuilt;
         for index in trees.first_wave_indices(header) {
-            if trees.tree(header.number, index).has_duty(me) && wave.claim(header.number, index) {
+            if trees.tree(header.number, index).has_duty(me)
+                && wave.relayed.insert(header.number, index)
+            {
                 out.count(Counter::RelayedRebuiltShreds);
                 wave.rebuilt += 1;
-                wave.queue.push(env, out, Wave { slot, id, trees, me }, coded.shred(index), origin);
+                let shred = coded.shred(index);
+                let served = match first_wave_sufficed {
+                    true => BTreeSet::new(),
+                    false => state.as_first_lap.note((id, trees), me, &shred),
+                };
+                wave.queue.push(env, out, Wave { slot, id, trees, me }, shred, origin, served);
             }
         }
         let is_time_to_compare =

@@ -7,6 +7,7 @@
 //! rate. And since the leader chose the map, whatever is not a first wave at its proper time must also
 //! fit the [budget of its recipient](super::recipients).
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use kestrel_link::cluster::epoch::ValidatorIndex;
@@ -54,8 +55,9 @@ pub(super) enum Origin {
     RebuiltFromLaterWaves,
 }
 
-/// What the shreds of a run have in common: their origin, and their [children](WaveTrees::children_key).
-type Key = (Origin, Option<(u16, u8)>);
+/// What the shreds of a run have in common: their origin, their [children](WaveTrees::children_key), and the
+/// members that are left out.
+type Key = (Origin, Option<(u16, u8)>, BTreeSet<ValidatorIndex>);
 
 /// A slot's budget at this node, for each of its two duties. Members can give it more to do as a relay, by
 /// sending shreds that the leader never did. The later waves have only heads, so that does not delay them.
@@ -98,6 +100,7 @@ impl RelayQueue {
         self.waiting.drop_newest(out);
     }
 
+    /// Queues `shred` for its children, but for those that are `served` with it already.
     pub(super) fn push(
         &mut self,
         env: &Env,
@@ -105,11 +108,12 @@ impl RelayQueue {
         wave: Wave,
         shred: VerifiedShred,
         origin: Origin,
+        served: BTreeSet<ValidatorIndex>,
     ) {
         let children = wave.trees.children_key(shred.signed_header().number, shred.index());
         // A recipient's budget may have room for only a few packets.
         let most = if wave.is_spare_traffic(env) { 1 } else { longest_run(out.link_rate(env)) };
-        self.waiting.push(env.now, (origin, children), shred, most);
+        self.waiting.push(env.now, (origin, children, served), shred, most);
     }
 
     /// Sends what the link and the budgets allow. Returns when to go on.
@@ -157,7 +161,7 @@ impl RelayQueue {
     fn begin_next(&mut self, env: &Env, wave: Wave, inflow: &mut Inflow) -> Result<(), Time> {
         let costs = wave.inflow_costs(env, &self.waiting.oldest().ok_or(Time::NEVER)?.shreds[0]);
         inflow.is_full_until(env, costs, wave.trees.sets_per_tree()).map_or(Ok(()), Err)?;
-        let group = self.waiting.take(|_| true).expect("there is an oldest");
+        let mut group = self.waiting.take(|_| true).expect("there is an oldest");
         inflow.charge(env, costs.map(|it| it * group.shreds.len() as u32));
         let manner = match group.key.0 {
             Origin::Parent => (wave.id, wave.id.is_later_wave()),
@@ -165,6 +169,12 @@ impl RelayQueue {
             Origin::RebuiltFromLaterWaves => (RelayMapId::later_wave(0), true),
         };
         let children = children_owed(wave.trees, wave.me, &group.shreds[0]);
+        // Nobody sends on a shred that names a lap, so not even a relay needs a second copy of it.
+        let mut served = std::mem::take(&mut group.key.2);
+        let children = children.filter(|it| match group.key.0 {
+            Origin::RebuiltFromLaterWaves => served.insert(it.validator),
+            _ => !served.contains(&it.validator),
+        });
         self.sending = Some((Sending::new(env, &group, manner, children), costs));
         Ok(())
     }
