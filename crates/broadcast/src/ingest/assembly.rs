@@ -16,7 +16,7 @@ use kestrel_link::time::{Time, ms};
 use kestrel_link::wire::packet::{MAX_DATAGRAM_BYTES, Route, UnhashedBarePacket};
 use kestrel_link::wire::shred_bitmap::ShredBitmap;
 use kestrel_shred::{
-    BlockInfo, BlockRef, CodedSet, Header, PAYLOAD_BYTES, Place, SetId, Shred, Slot, Unhashed,
+    BlockInfo, BlockRef, CodedSet, Header, PAYLOAD_BYTES, Place, PublicKey, SetId, Shred, Slot, Unhashed,
     VerifiedHeader, VerifiedShred,
 };
 
@@ -300,6 +300,22 @@ impl SlotState {
         let info = BlockInfo { block: last.header.block()?, parent, len, signer };
         Some((info, chain.iter().rev().map(|set| set.header.id()).collect()))
     }
+}
+
+/// What is held of a slot, but for its whole blocks.
+pub(crate) struct Unfinished {
+    pub slot: Slot,
+    pub signer: PublicKey,
+    /// Those of its shreds, and of its rebuilt sets.
+    pub bytes: usize,
+    pub has_waves: bool,
+    pub is_being_repaired: bool,
+}
+
+/// Whether the waves of `slot` may still be running.
+fn has_waves(env: &Env, slot: Slot) -> bool {
+    let schedule = env.schedule();
+    schedule.live(slot).contains(&env.now) && env.now < schedule.end(slot) + PROMISED_WITHIN
 }
 
 /// The slots that are live, and those that are being repaired.
@@ -623,6 +639,35 @@ impl Assembly {
         }
     }
 
+    /// The slots in which other leaders' unfinished blocks take any memory.
+    pub(crate) fn unfinished(&self, env: &Env) -> Vec<Unfinished> {
+        let bytes = |set: &SetState| match &set.stage {
+            Stage::PartialSet(partial) => partial.len() * MAX_DATAGRAM_BYTES,
+            Stage::Invalid => 0,
+            _ => set.header.len as usize,
+        };
+        let slots = self.slots.iter().filter_map(|(&slot, state)| {
+            let mut sets = state.sets().filter(|set| !set.claimed).peekable();
+            let is_arriving = env.now < state.touched + PROMISED_WITHIN;
+            Some(Unfinished {
+                slot,
+                signer: sets.peek()?.header.signer,
+                bytes: sets.map(bytes).sum(),
+                has_waves: has_waves(env, slot) || is_arriving,
+                is_being_repaired: is_arriving && state.touched > state.fed_by_tree,
+            })
+        });
+        slots.filter(|it| it.bytes > 0 && it.signer != env.public_key).collect()
+    }
+
+    /// Empties the sets of `slot` that no block has claimed.
+    pub(crate) fn begin_afresh(&mut self, slot: Slot) {
+        let sets = self.sets(slot).filter(|it| !it.claimed && !matches!(it.stage, Stage::Invalid));
+        for (number, id) in Vec::from_iter(sets.map(|it| (it.header.number, it.header.id()))) {
+            self.reset_set(slot, number, id);
+        }
+    }
+
     /// Starts a set afresh, since the disk has no room for it. The rest of its wave is not kept:
     /// those shreds are too few to rebuild it, and would wait in memory until the slot is forgotten.
     pub fn decline_set(&mut self, slot: Slot, number: u16, id: SetId) {
@@ -662,11 +707,8 @@ impl Assembly {
     /// Empties the partial sets of the slots that have been idle longest, so that the rest hold under
     /// two blocks. Slots whose waves may still be running are neither counted nor touched.
     fn limit_leftovers(&mut self, env: &Env) {
-        let (now, schedule) = (env.now, env.schedule());
-        let has_waves =
-            |slot| schedule.live(slot).contains(&now) && now < schedule.end(slot) + PROMISED_WITHIN;
         let block_shreds = env.cluster.largest_block_bytes().div_ceil(PAYLOAD_BYTES);
-        self.keep_shreds(block_shreds.max(FEWEST_LEFTOVER_SHREDS), |slot| !has_waves(slot));
+        self.keep_shreds(block_shreds.max(FEWEST_LEFTOVER_SHREDS), |slot| !has_waves(env, slot));
     }
 
     /// The same for all slots, so that the rest take about `room` bytes. The latest to have had a shred is kept.

@@ -1,5 +1,6 @@
 //! A node with no ledger: the link, the broadcast, and the latest blocks in memory.
 
+mod budget;
 mod event;
 mod evidence;
 mod memory;
@@ -25,6 +26,7 @@ use kestrel_shred::{
     BlockInfo, BlockRef, EquivocationProof, PublicKey, Set, SignRequest, Slot, VerifiedHeader,
 };
 
+use self::budget::Budget;
 pub use self::event::{Event, FetchError};
 use self::evidence::RecentEvidence;
 pub use self::memory::Excerpt;
@@ -49,6 +51,7 @@ pub struct Standalone {
     link: Link,
     broadcast: Broadcast,
     memory: Memory,
+    budget: Budget,
     evidence: RecentEvidence,
     agreement: Agreement,
     fetching: BTreeSet<BlockRef>,
@@ -78,6 +81,7 @@ impl Standalone {
             broadcast: Broadcast::new(&link, compute),
             link,
             memory: Memory::new(memory_bytes),
+            budget: Budget::default(),
             evidence: RecentEvidence::default(),
             agreement: Agreement::default(),
             fetching: BTreeSet::new(),
@@ -150,6 +154,9 @@ impl Standalone {
     pub fn tick(&mut self, now: Time) {
         let is_sweep = now >= self.broadcast.sweep_at();
         self.at(now, Broadcast::tick);
+        for slot in self.budget.enforce(&self.link, &mut self.broadcast, &self.fetching) {
+            self.memory.discard(slot, |_| true);
+        }
         if is_sweep {
             self.sweep(now);
         }
@@ -399,6 +406,7 @@ impl Standalone {
             return;
         }
         self.memory.add_block(info, ids);
+        self.budget.note_completed(info.len as usize);
         if self.fetching.contains(&block) || !self.evicted.contains(&block) {
             let (assembly, (_, sets)) =
                 (&self.broadcast.ingest.assembly, self.block(block).expect("it was just added"));
@@ -431,6 +439,7 @@ impl Standalone {
         self.evidence.sweep(&mut self.link);
         self.evidence.poll(&mut self.link, &mut self.agreement);
         self.agreement.sweep(now);
+        self.budget.sweep();
         for block in self.evicted.extract_if(.., |it| !is_recent(&self.link.env, it.slot)) {
             self.broadcast.lose(block);
         }
