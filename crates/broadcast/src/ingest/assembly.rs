@@ -16,8 +16,8 @@ use kestrel_link::time::{Time, ms};
 use kestrel_link::wire::packet::{MAX_DATAGRAM_BYTES, Route, UnhashedBarePacket};
 use kestrel_link::wire::shred_bitmap::ShredBitmap;
 use kestrel_shred::{
-    BlockInfo, BlockRef, CodedSet, Header, PAYLOAD_BYTES, Place, PublicKey, SetId, Shred, Slot, Unhashed,
-    VerifiedHeader, VerifiedShred,
+    BlockInfo, BlockRef, CodedSet, Header, PAYLOAD_BYTES, Place, PublicKey, SetId, Shred, Slot,
+    Unhashed, VerifiedHeader, VerifiedShred,
 };
 
 use crate::ingest::partial_set::{InsertOutcome, PartialSet, Rebuilt};

@@ -108,13 +108,16 @@ impl Circle {
         self.wake_at
     }
 
-    /// The peers that have fallen silent, each with the number of nodes that are taken to push to it. Its partners
-    /// stand in until its whole circle has noticed.
-    pub(super) fn silent(&self, now: Time) -> impl Iterator<Item = (ValidatorIndex, usize)> {
+    /// The peers that have fallen silent. The partners of each stand in until its whole circle has noticed. While this
+    /// node does, it gives the number of nodes that are taken to do the same.
+    pub(super) fn silent(
+        &self,
+        now: Time,
+    ) -> impl Iterator<Item = (ValidatorIndex, Option<usize>)> {
         let staked = self.peers.values().filter(|it| it.stake > 0).count().max(1);
         self.peers.iter().filter(move |(_, it)| it.is_silent(now)).map(move |(&index, peer)| {
             let was_ward = peer.overdue_at.is_some_and(|at| now < at + CIRCLE_PERIOD);
-            (index, staked.min(if was_ward { PARTNERS } else { CIRCLE }))
+            (index, was_ward.then_some(staked.min(PARTNERS)))
         })
     }
 
@@ -229,15 +232,9 @@ impl Circle {
         for peer in self.peers.values_mut() {
             peer.leaves_at.get_or_insert(env.now + SEND_BY);
         }
-        let Some(me) = env.me.and_then(|me| epoch.member(me)) else { return };
-        let prefix = |index| KeyPrefix::from(env.cluster.key(index)).0;
-        for member in epoch.members().iter().filter(|it| it.index != me.index) {
-            let draw =
-                scale(split_mix(prefix(me.index) ^ prefix(member.index), 0), epoch.staked().len());
-            if draw < CIRCLE && me.stake.max(member.stake) > 0 {
-                let peer = self.peers.entry(member.index).or_default();
-                (peer.stake, peer.leaves_at) = (member.stake, None);
-            }
+        for (index, stake) in env.me.into_iter().flat_map(|me| circle_of(env, epoch, me)) {
+            let peer = self.peers.entry(index).or_default();
+            (peer.stake, peer.leaves_at) = (stake, None);
         }
     }
 
@@ -273,4 +270,19 @@ impl Circle {
         }
         self.partners = partners;
     }
+}
+
+/// The members of `epoch` that are in the circle of `centre`, with their stakes.
+pub(super) fn circle_of(
+    env: &Env,
+    epoch: &Epoch,
+    centre: ValidatorIndex,
+) -> impl Iterator<Item = (ValidatorIndex, u64)> {
+    let prefix = |index| KeyPrefix::from(env.cluster.key(index)).0;
+    let own = epoch.member(centre).map(|it| it.stake);
+    epoch.members().iter().map(|it| (it.index, it.stake)).filter(move |&(index, stake)| {
+        index != centre
+            && own.is_some_and(|own| own.max(stake) > 0)
+            && scale(split_mix(prefix(centre) ^ prefix(index), 0), epoch.staked().len()) < CIRCLE
+    })
 }

@@ -10,9 +10,11 @@
 //! | [`statuses`] | saying what this node lacks |
 //! | [`age`] | telling how long a status has waited in queues |
 //! | [`pushes`] | sending others what they lack |
+//! | [`blind`] | dividing a set among those who push to a silent member |
 //! | [`echo`] | who is on a leader's panels, and what the leader concludes from them |
 
 mod age;
+mod blind;
 mod circle;
 pub(crate) mod echo;
 mod pushes;

@@ -25,8 +25,8 @@ use kestrel_link::wire::shred_bitmap::ShredBitmap;
 use kestrel_link::wire::status::{Need, Status};
 use kestrel_shred::{CodedSet, PAYLOAD_BYTES, Slot, VerifiedShred};
 
-use super::circle::Circle;
-use super::next_beat;
+use super::circle::{Circle, circle_of};
+use super::{blind, next_beat};
 use crate::policy::{PROMISED_WITHIN, QUIET_PERIOD, READING_RATE, SEND_BY, UNKNOWN_ROUND_TRIP};
 use crate::tree::pace;
 
@@ -259,23 +259,39 @@ impl Pushes {
         }
     }
 
-    /// Begins a blind round of each new set, for a member to which this many `pushers` do the same.
-    fn push_blindly(&mut self, env: &Env, out: &mut Outputs, to: ValidatorIndex, pushers: usize) {
+    /// Begins a blind round of each new set: as one of so many `stand_ins`, or else as one of the member's circle.
+    fn push_blindly(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        to: ValidatorIndex,
+        stand_ins: Option<usize>,
+    ) {
         let ward = self.wards.entry(to).or_insert_with(|| Ward::new(env.now, &self.kept));
-        let slot = env.schedule().running(env.now).unwrap_or_default();
-        let declared =
-            env.cluster.epoch(slot).member(to).map(|it| it.link_mbit).filter(|&it| it > 0);
+        (ward.heard_at, ward.is_blind) = (env.now, true);
+        let Some(&(slot, _)) = ward.pushes.keys().next() else { return };
+        let epoch = env.cluster.epoch(slot);
+        let circle = Vec::from_iter(circle_of(env, epoch, to).filter(|it| it.1 > 0).map(|it| it.0));
+        let pushers = stand_ins.unwrap_or(circle.len().max(1));
+        let declared = epoch.member(to).map(|it| it.link_mbit).filter(|&it| it > 0);
         let link = declared
             .map(|it| Rate::mbit(it.into()))
             .into_iter()
             .fold(ordinary_link(env, out).min(READING_RATE), Rate::min);
         ward.rate = pace::spare_on(link, &env.cluster, slot).times(1.0 / pushers as f64);
-        (ward.heard_at, ward.is_blind) = (env.now, true);
         for (&place, push) in ward.pushes.iter_mut().filter(|(_, it)| it.owed == 0) {
             let Kept { set, leader, .. } = &self.kept[&place];
-            // Rounding at random keeps the sum right although each part of a small set is under one shred.
-            let in_all = blind_shreds(env, set.header().shape.data());
-            push.owed = (in_all + out.rng.usize(..pushers)) / pushers;
+            if let (None, Some(me)) = (stand_ins, env.me) {
+                let own = Vec::from_iter(blind::own_indices(set.header(), (me, *leader), &circle));
+                *push = Push { owed: own.len(), ..Push::default() };
+                (0..=u8::MAX)
+                    .filter(|it| !own.contains(it))
+                    .for_each(|it| _ = push.held.insert(it));
+            } else {
+                // Rounding at random keeps the sum right although each part of a small set is under one shred.
+                let in_all = blind_shreds(env, set.header().shape.data());
+                push.owed = (in_all + out.rng.usize(..pushers)) / pushers;
+            }
             ward.rounds.add(&mut out.rng, *leader, place);
         }
         ward.pushes.retain(|_, push| push.owed > 0);
@@ -359,7 +375,7 @@ fn ordinary_link(env: &Env, out: &Outputs) -> Rate {
     pace::common_link(&env.cluster, slot).min(out.link_rate(env))
 }
 
-/// How many shreds all blind rounds together have of a set with so many `data` shreds. Their indices overlap, and a
+/// How many shreds all stand-ins together have of a set with so many `data` shreds. Their indices overlap, and a
 /// run of losses takes more of a short set.
 fn blind_shreds(env: &Env, data: usize) -> usize {
     2 * data + (data * env.cluster.settings().coding.full().total()).isqrt()

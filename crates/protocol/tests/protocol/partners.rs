@@ -379,7 +379,6 @@ fn a_status_of_few_large_blocks_is_cut_without_leaving_any_out() {
 
 // Bug 745.
 #[test]
-#[should_panic(expected = "a dead member is sent")]
 fn a_member_that_has_been_dead_for_half_a_minute_is_sent_little_more_than_a_live_one() {
     const DEAD: usize = 39;
     let mut net = Net::new(partnered(40, 30));
@@ -421,4 +420,23 @@ fn cheap_keys_that_were_chosen_for_a_victims_circle_cannot_keep_a_block_from_it(
     let block = net.publish(0, None, &bytes(300_000, 1));
     net.run(1000);
     assert!(net.nodes[victim].completed(block).is_some(), "the victim has no honest partner");
+}
+
+#[test]
+fn a_member_that_has_long_been_silent_gets_blocks_in_time_while_a_fifth_withholds() {
+    const SILENT: usize = 39;
+    let mut net = Net::new(partnered(40, 30));
+    net.run_to_slot(0);
+    lose(&mut net, |from, _, _| from == SILENT);
+    net.chain(0..40, 10);
+    net.loss = 0.15;
+    lose(&mut net, |from, to, body| {
+        from == SILENT || (to == SILENT && from % 5 == 1 && wave_shred(body).is_some())
+    });
+    for (slot, len) in (42..102).step_by(3).zip([10, 3000, 60_000, 500_000].into_iter().cycle()) {
+        net.run_to_slot(slot);
+        let block = net.publish(slot, None, &bytes(len, slot));
+        net.run(1000);
+        assert_eq!(net.nodes[SILENT].completed(block), Some(false), "slot {slot}");
+    }
 }

@@ -1,0 +1,35 @@
+//! Dividing a set among the circle of a member that has fallen silent.
+//!
+//! Nobody knows what such a member lacks, and most likely it is dead. So its circle sends each set little more than once.
+//! Every member works out that circle, and takes its own run of the indices. No two then send the same shred.
+
+use kestrel_link::cluster::epoch::ValidatorIndex;
+use kestrel_shred::Header;
+
+use crate::policy::PROMISED_LOSS;
+use crate::tree::{scale, split_mix};
+
+/// That is two standard deviations of a full set's losses.
+const MARGIN: usize = 12;
+
+/// The indices of a set that `me` pushes, as one of these `pushers`. They are the highest, of which first waves have fewest.
+pub(super) fn own_indices(
+    header: &Header,
+    (me, leader): (ValidatorIndex, ValidatorIndex),
+    pushers: &[ValidatorIndex],
+) -> impl ExactSizeIterator<Item = u8> {
+    // A leader keeps its own sets only if hardly anyone else is up to push them.
+    let sharing = pushers.iter().filter(|&&it| it != leader);
+    let part = match me == leader {
+        true => Some((0, 1)),
+        false => sharing.clone().position(|&it| it == me).zip(Some(sharing.count())),
+    };
+    let in_all = (header.shape.data() as f64 / (1.0 - PROMISED_LOSS)) as usize + MARGIN;
+    let run = part.map_or(0..0, |(own, count)| {
+        // The runs go round, since a small set has fewer shreds than there are pushers.
+        let nth = (own + scale(split_mix(header.slot.0, header.number.into()), count)) % count;
+        nth * in_all / count..(nth + 1) * in_all / count
+    });
+    let total = header.shape.total();
+    run.map(move |nth| (total - 1 - nth % total) as u8)
+}
