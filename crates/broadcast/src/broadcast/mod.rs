@@ -139,12 +139,11 @@ impl Broadcast {
     }
 
     /// Drops the sets that are kept for wards, and then ends laps, until those and this node's own blocks fit `room`.
-    /// Returns about what they take then. The blocks that have yet to leave stay, whatever they take.
-    pub(crate) fn shrink_sending_to(&mut self, room: usize) -> usize {
+    /// The blocks that have yet to leave stay, whatever they take.
+    pub(crate) fn shrink_sending_to(&mut self, room: usize) {
         self.leader.shrink_to(room);
         let own = self.leader.held_bytes();
         self.partners.pushes.shrink_to(room.saturating_sub(own));
-        own.max(room)
     }
 
     /// Keeps these slots in memory although they are over, in place of those that were pinned before.

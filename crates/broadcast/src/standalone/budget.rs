@@ -15,13 +15,13 @@ use crate::broadcast::Broadcast;
 use crate::ingest::assembly::Unfinished;
 
 /// There is always room for this many largest blocks in each lane, and for so many bytes.
-const BLOCKS_PER_LANE: usize = 4;
+const BLOCKS_PER_LANE: usize = 3;
 const LEAST_ROOM: usize = 32_000_000;
 
 /// How often the bytes are added up while the node is overloaded.
 const CHECK_PERIOD: Duration = ms(25);
 
-/// A node whose packets wait this long is overloaded, although its gauge may not have said so yet.
+/// A node whose packets wait this long is overloaded.
 const LONGEST_BACKLOG: Duration = ms(100);
 
 #[derive(Default)]
@@ -48,25 +48,24 @@ impl Budget {
         fetching: &BTreeSet<BlockRef>,
     ) -> Vec<Slot> {
         let (env, gauge) = (&link.env, &link.out.gauge);
-        let is_overloaded = gauge.is_full(env.now)
-            || gauge.has_overflowed(env.now)
-            || env.now - env.unread_since > LONGEST_BACKLOG;
+        let is_overloaded =
+            gauge.has_overflowed(env.now) || env.now - env.unread_since > LONGEST_BACKLOG;
         if env.now < self.checked_at + if is_overloaded { CHECK_PERIOD } else { SWEEP_PERIOD } {
             return Vec::new();
         }
         self.checked_at = env.now;
         let of_lanes = BLOCKS_PER_LANE * env.lanes().count() * env.cluster.largest_block_bytes();
-        let room = self.completed.into_iter().fold(LEAST_ROOM.max(of_lanes), usize::max);
+        let mut room = self.completed.into_iter().fold(LEAST_ROOM.max(of_lanes), usize::max);
+        if is_overloaded {
+            // Sending and collecting get half each.
+            room /= 2;
+            broadcast.shrink_sending_to(room);
+        }
 
         let mut unfinished = broadcast.ingest.assembly.unfinished(env);
         let mut by_leader = BTreeMap::<_, usize>::new();
         unfinished.iter().for_each(|it| *by_leader.entry(it.signer).or_default() += it.bytes);
         let mut held: usize = by_leader.values().sum();
-        // Collecting and sending can each count on half of the room.
-        let sending = match is_overloaded {
-            true => broadcast.shrink_sending_to(room - held.min(room / 2)).min(room / 2),
-            false => 0,
-        };
         unfinished.retain(|it| !it.is_being_repaired && (is_overloaded || !it.has_waves));
         let mut emptied = Vec::new();
         // A leader that fills the room loses its own blocks first.
@@ -74,7 +73,7 @@ impl Budget {
             let is_wanted = fetching.iter().any(|block| block.slot == it.slot);
             (it.has_waves, is_wanted, Reverse(of_leader), it.slot)
         };
-        while held + sending > room
+        while held > room
             && let Some(nth) = (0..unfinished.len())
                 .min_by_key(|&nth| rank(&unfinished[nth], by_leader[&unfinished[nth].signer]))
         {

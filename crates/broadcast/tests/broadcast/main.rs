@@ -5,5 +5,6 @@ mod epochs;
 mod evidence;
 mod formats;
 mod led_slots;
+mod memory;
 mod net;
 mod standalone;
