@@ -32,6 +32,9 @@ const CIRCLE_PERIOD: Duration = ms(8000);
 const TRIES: u32 = 4;
 /// It is silent after many more, or heavy loss would draw blind pushes to everyone. At the end its address lapses (T4).
 const SILENT: Range<u32> = 3 * TRIES..108;
+/// By this try the rest of its circle has probed it too.
+const NOTICED_BY_ALL: u32 =
+    SILENT.start + (CIRCLE_PERIOD.as_millis() / PROBE_PERIOD.as_millis()) as u32;
 
 #[derive(Default)]
 struct Peer {
@@ -108,8 +111,8 @@ impl Circle {
         self.wake_at
     }
 
-    /// The peers that have fallen silent. The partners of each stand in until its whole circle has noticed. While this
-    /// node does, it gives the number of nodes that are taken to do the same.
+    /// The peers that have fallen silent. Until a peer's whole circle has had time to notice, it comes with the number of
+    /// nodes that are taken to push to it. At first those are its partners.
     pub(super) fn silent(
         &self,
         now: Time,
@@ -117,7 +120,8 @@ impl Circle {
         let staked = self.peers.values().filter(|it| it.stake > 0).count().max(1);
         self.peers.iter().filter(move |(_, it)| it.is_silent(now)).map(move |(&index, peer)| {
             let was_ward = peer.overdue_at.is_some_and(|at| now < at + CIRCLE_PERIOD);
-            (index, was_ward.then_some(staked.min(PARTNERS)))
+            let pushers = staked.min(if was_ward { PARTNERS } else { CIRCLE });
+            (index, (peer.tries < NOTICED_BY_ALL).then_some(pushers))
         })
     }
 

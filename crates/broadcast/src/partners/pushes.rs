@@ -259,7 +259,7 @@ impl Pushes {
         }
     }
 
-    /// Begins a blind round of each new set: as one of so many `stand_ins`, or else as one of the member's circle.
+    /// Begins a blind round of each new set: as one of about so many `stand_ins`, or else with its own part of the set.
     fn push_blindly(
         &mut self,
         env: &Env,
