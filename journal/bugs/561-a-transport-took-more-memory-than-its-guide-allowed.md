@@ -1,6 +1,6 @@
 # 561. A transport took more memory than its guide allowed
 
-**The guide's allowance was wrong, and has changed. The node takes about what it did.** Under overload there is still no useful bound.
+**The guide's allowance was wrong, and has changed. The node takes about what it did.** Under overload it can still pass the allowance.
 
 The guide allowed 50 MB or four largest blocks beyond `memory_bytes`. Among four real nodes with four lanes of 8 MB, a transport took 160 to 260 MB more.
 
@@ -52,4 +52,24 @@ This is one node's peak under `heaptrack`, with `memory_bytes` of 20 MB.
 | all else on the heap | 33 |
 | resident beyond the heap, with the profiler's own | 37 |
 
-No one part is to blame, so a fix needs one budget across the API, the reader and the broadcast. None was built. The rebuilt sets of unfinished blocks are also counted nowhere, although they were small here.
+No one part is to blame, so a fix needs one budget across the API, the reader and the broadcast. The rebuilt sets of unfinished blocks were also counted nowhere, although they were small here.
+
+## A budget for the blocks in flight, which was not enough
+
+A transport now has one room for its unfinished blocks (`standalone/budget.rs`): three largest blocks for each lane, 32 MB, or half a second of the stream, whichever is most.
+While its packets wait 100 ms or its buffers overflow, they get half of it. Its own blocks' laps and the sets for its wards get the other half.
+The two tests in `broadcast/tests/broadcast/memory.rs` failed without it.
+
+These are the nodes' peaks in MB, on a busy machine, with `memory_bytes` of 20 MB. The budget then had four blocks for each lane, and also applied while the gauge was full.
+
+| four nodes and four lanes | without | with | allowed |
+| --- | --- | --- | --- |
+| 8 MB every 200 ms on four cores, two runs | 281 to 443 | 250 to 278 | 248 |
+| 2 MB every 50 ms on two cores, two runs | 185 to 193 | 175 to 192 | 152, or more at a high rate |
+
+As many blocks were completed with it as without. Twice the room gained next to nothing.
+
+What is left is outside the broadcast: the API's buffers (28 MB at one peak), the reader's queue and buffers (35), the program (27), the relay's queue, idle slabs and the allocator's waste.
+Together they pass the guide's 100 MB. Counting those too is left to try. There was no time for it.
+
+The cost is that an overloaded transport must repair or fetch what it has dropped, and helps its wards less.

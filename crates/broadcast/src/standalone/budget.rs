@@ -1,4 +1,4 @@
-//! One bound on all that a transport holds beside its whole blocks.
+//! One bound on the blocks that a transport has in flight.
 //!
 //! The blocks that it collects, its own blocks and the sets that it keeps for wards are each bounded by time. Under
 //! overload they all last that long at once. So the node then lets go of what peers can fetch, or it can fetch again.
@@ -66,7 +66,9 @@ impl Budget {
         let mut by_leader = BTreeMap::<_, usize>::new();
         unfinished.iter().for_each(|it| *by_leader.entry(it.signer).or_default() += it.bytes);
         let mut held: usize = by_leader.values().sum();
-        unfinished.retain(|it| !it.is_being_repaired && (is_overloaded || !it.has_waves));
+        // A node that keeps up would at once repair what it dropped of a live slot.
+        let is_live = |slot| env.schedule().live(slot).contains(&env.now);
+        unfinished.retain(|it| !it.is_being_repaired && (is_overloaded || !is_live(it.slot)));
         let mut emptied = Vec::new();
         // A leader that fills the room loses its own blocks first.
         let rank = |it: &Unfinished, of_leader: usize| {
