@@ -109,3 +109,16 @@ fn a_leaver_is_heard_while_a_lane_that_lags_is_in_its_epoch() {
     net.run(60_000);
     assert!(!hears_the_leaver(&net));
 }
+
+// Bug 1052.
+#[test]
+fn a_node_that_starts_long_after_a_validator_has_left_does_not_hear_it() {
+    for (first_opened, is_heard) in [(1000, true), (1016, true), (1017, false), (1 << 30, false)] {
+        let mut net = three_nodes(2);
+        add(&mut net, 1000, 1 << 40);
+        open(&mut net, first_opened, 0).unwrap();
+        open(&mut net, 1 << 30, 1).unwrap();
+        net.run(1000);
+        assert_eq!(hears_the_leaver(&net), is_heard, "from slot {first_opened}");
+    }
+}

@@ -193,9 +193,14 @@ impl Schedule {
     }
 
     /// Since when the true slots before `slot` are over: some lane has reached it, and none has opened an earlier one.
+    /// To a process whose openings began well after `slot`, they are long past.
     pub(crate) fn moved_on_to(&self, slot: Slot) -> Time {
         let Some(lanes) = &self.openings else { return self.clock.start(slot) };
         let reached = lanes.values().map(|it| it.reached_at(slot)).fold(Time::NEVER, Time::min);
+        let well_after = openings::nearby(slot).end().next();
+        if reached < Time::NEVER && !lanes.values().any(|it| it.began_before(well_after)) {
+            return Time(0);
+        }
         lanes.values().filter_map(|it| it.lagged_at(slot)).fold(reached, Time::max)
     }
 

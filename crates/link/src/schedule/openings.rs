@@ -66,6 +66,8 @@ pub struct Openings {
     /// The last slot of each run of forgotten ones, and when the run's first was opened. They go back just over
     /// [`REMOVED_VALIDATOR_GRACE`].
     forgotten: VecDeque<(Slot, Time)>,
+    /// The lowest slot that this process has opened, even if it is forgotten.
+    lowest: Option<Slot>,
     /// The slot of the durable root.
     root: Option<Slot>,
     /// The slot of the latest root that the client has named and that is not durable yet.
@@ -93,6 +95,7 @@ impl Openings {
         {
             self.forget(now, lowest, times.opened);
         }
+        self.lowest = Some(self.lowest.map_or(slot, |it| it.min(slot)));
         self.recent.insert(slot);
         self.slots.insert(slot, Opened { times, leader, has_block_begun: false });
         true
@@ -120,6 +123,11 @@ impl Openings {
     pub(super) fn reached_at(&self, slot: Slot) -> Time {
         let run = self.forgotten.get(self.forgotten.partition_point(|&(last, _)| last < slot));
         run.map_or(Time::NEVER, |&(_, at)| at).min(self.times(slot).start)
+    }
+
+    /// Whether this process has ever opened a slot before `slot`.
+    pub(super) fn began_before(&self, slot: Slot) -> bool {
+        self.lowest.is_some_and(|it| it < slot)
     }
 
     /// When the last slot before `slot` was opened, unless the root has reached that.
