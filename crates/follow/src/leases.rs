@@ -10,8 +10,9 @@ use std::time::Duration;
 use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::cluster::guests::Guests;
 use kestrel_link::io::env::Env;
+use kestrel_link::io::outcome::DropReason;
 use kestrel_link::peer_table::{Contact, GuestRow};
-use kestrel_link::rate_limiter::Rate;
+use kestrel_link::rate_limiter::{Rate, RateLimiter};
 use kestrel_link::time::{Time, ms};
 use kestrel_link::wire::lease::{FeedPlace, Follow, Offer};
 use kestrel_shred::{CodedSet, PublicKey};
@@ -19,6 +20,7 @@ use kestrel_shred::{CodedSet, PublicKey};
 use crate::feed::{self, Feed};
 use crate::policy::FeedPolicy;
 use crate::secrets::Secrets;
+use crate::trust::epochs::PART_PERIOD;
 use kestrel_link::io::outputs::Outputs;
 
 /// A feed stops this long after the last fresh echo.
@@ -34,6 +36,9 @@ const GUESTS_PER_FEED: usize = 8;
 /// A leader sends about as much as this many feeds, when loss makes it send its shreds twice.
 const LEADING_IN_FEEDS: f64 = 2.5;
 
+/// A follower may have the parts of epochs that its rate allows in this time at once.
+const PARTS_BURST: Duration = ms(500);
+
 struct Lease {
     key: PublicKey,
     /// Whether the policy lists the key. Searching the list for each lease would make a `Hello` costly.
@@ -44,6 +49,7 @@ struct Lease {
     /// When the follower took one of the places among the feeds, if it holds one.
     fed_since: Option<Time>,
     feed: Feed,
+    epoch_parts: RateLimiter,
 }
 
 #[derive(Default)]
@@ -79,6 +85,13 @@ impl Leases {
 
     pub(crate) fn has(&self, peer: ValidatorIndex) -> bool {
         self.leases.contains_key(&peer) || self.visitors.contains_key(&peer)
+    }
+
+    /// Takes one part of an epoch from the budget of `peer`. Strangers without a feed can be many, so each gets half the rate.
+    pub(crate) fn admit_part(&mut self, now: Time, peer: ValidatorIndex) -> Result<(), DropReason> {
+        let lease = self.leases.get_mut(&peer).ok_or(DropReason::Unsolicited)?;
+        let cost = PART_PERIOD * if lease.is_listed || lease.fed_since.is_some() { 1 } else { 2 };
+        lease.epoch_parts.admit(now, cost, PARTS_BURST).then_some(()).ok_or(DropReason::OverBudget)
     }
 
     pub(crate) fn len(&self) -> usize {
@@ -158,6 +171,7 @@ impl Leases {
             feed_ends: now,
             fed_since: None,
             feed: Feed::default(),
+            epoch_parts: RateLimiter::default(),
         };
         let lease = self.leases.entry(peer).or_insert_with(new);
         (lease.challenge, lease.ends) = (challenge, ends);

@@ -16,9 +16,6 @@ use crate::trust::Tips;
 use crate::trust::epochs::is_news;
 use crate::{Follow, Told};
 
-/// This many parts of an epoch take as much of a follower's budget as one probe.
-const PARTS_PER_PROBE: usize = 8;
-
 impl Follow {
     /// Takes the roots and epochs of the upstream with this `number` from now on.
     pub fn trust_upstream(&mut self, now: Time, number: usize) {
@@ -100,10 +97,8 @@ impl Follow {
                 part
             })
         };
-        for (sent, part) in ask.parts().map_while(part).enumerate() {
-            if sent % PARTS_PER_PROBE == 0 {
-                self.admit_follower(link, to)?;
-            }
+        for part in ask.parts().map_while(part) {
+            self.leases.admit_part(link.env.now, to)?;
             link.out.send_message(&link.env, to, &Message::EpochPart(nonce, part));
         }
         Ok(())
@@ -131,7 +126,7 @@ impl Follow {
             }
         };
         self.trust.answered(from, nonce)?;
-        self.take_epochs(link, from, &decided.epochs)?;
+        self.take_epochs(link, from, (&decided.epochs, nonce.time()))?;
         // A tip is given out once, and none before it, since upstreams hear of a root at different times.
         tips.retain(|(lane, tip)| self.trust.taken.get(lane).is_none_or(|&it| *tip > Some(it)));
         self.told.push_back(Told::Root(tips, age.map(|age| nonce.time() - age)));
@@ -162,7 +157,7 @@ impl Follow {
         &mut self,
         Link { env, out, .. }: &mut Link,
         from: ValidatorIndex,
-        names: &[EpochName],
+        answer @ (names, _): (&[EpochName], Time),
     ) -> Result<(), DropReason> {
         let mut lacking = Vec::new();
         for name in names.iter().filter(|it| is_news(&env.cluster, it.first_slot, it.last_slot)) {
@@ -174,7 +169,7 @@ impl Follow {
                 lacking.push(name.first_slot);
             }
         }
-        self.trust.epochs_from(from)?.ask(env, out, from, names, lacking);
+        self.trust.epochs_from(from)?.ask(env, out, from, answer, lacking);
         Ok(())
     }
 }

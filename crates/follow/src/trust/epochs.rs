@@ -17,7 +17,19 @@ use kestrel_link::wire::nonce::Nonce;
 use kestrel_link::wire::trust::{AskEpoch, EPOCHS_BESIDE_TIPS, EpochName, EpochPart};
 use kestrel_shred::Slot;
 
-use crate::trust::MAX_OPEN;
+use crate::trust::{MAX_OPEN, PERIOD};
+
+/// The parts that are asked for in one turn. An epoch of 2,000 members in every 400 ms takes two fifths of that.
+const PARTS_PER_TURN: u32 = 160;
+
+/// The time between two parts at that rate.
+pub(crate) const PART_PERIOD: Duration = PERIOD.checked_div(PARTS_PER_TURN).unwrap();
+
+/// One request is for a *run* of this many parts, or for those of them that are lacking.
+const RUN: u32 = u32::BITS;
+
+/// The most requests of one turn. Under loss, most are for only a few parts.
+const REQUESTS_PER_TURN: usize = 16;
 
 /// An epoch that this node has refused is not asked for again for this long.
 pub(crate) const REFUSAL_LIFETIME: Duration = ms(5000);
@@ -51,19 +63,26 @@ struct Partial {
     digest: u64,
     count: u32,
     parts: BTreeMap<u32, EpochSpec>,
-    /// Requests go round the parts from here, so that those which are on their way are not asked for again at once.
-    next_part: u32,
+    /// When each run was last asked for, by its first part.
+    asked_at: BTreeMap<u32, Time>,
     grew_at: Time,
 }
 
 impl Partial {
-    /// The first of the parts to ask for next, and one bit for each of them.
-    fn next_parts(&mut self) -> Option<(u32, u32)> {
-        let lacks = |number: &u32| *number < self.count && !self.parts.contains_key(number);
-        let first = (self.next_part..self.count).chain(0..self.count).find(lacks)?;
-        let bits = (0..u32::BITS).filter(|&bit| lacks(&first.saturating_add(bit)));
-        self.next_part = first.saturating_add(u32::BITS);
-        Some((first, bits.map(|bit| 1 << bit).sum()))
+    /// One bit for each lacking part of the run that begins at `first`.
+    fn lacking_in(&self, first: u32) -> u32 {
+        let run = first..first.saturating_add(RUN).min(self.count);
+        run.filter(|it| !self.parts.contains_key(it)).map(|it| 1 << (it - first)).sum()
+    }
+
+    /// The next run to ask for, and its lacking parts. Runs that were asked for after `answered` are still on their way.
+    fn next_run(&mut self, now: Time, answered: Time) -> Option<(u32, u32)> {
+        let is_due =
+            |first: &u32| self.asked_at.get(first).is_none_or(|&at| at < answered.min(now));
+        let due = (0..self.count).step_by(RUN as usize).filter(is_due);
+        let (first, wanted) = due.map(|it| (it, self.lacking_in(it))).find(|it| it.1 != 0)?;
+        self.asked_at.insert(first, now);
+        Some((first, wanted))
     }
 }
 
@@ -86,15 +105,21 @@ fn unnamed_gaps(cluster: &Cluster, names: &[EpochName]) -> Vec<Slot> {
     next.filter(|&slot| is_unnamed(slot) && !cluster.governs_slot(slot)).collect()
 }
 
+/// Whether a turn with these requests has room for another.
+fn has_room(asks: &[AskEpoch]) -> bool {
+    let parts: u32 = asks.iter().map(|it| it.wanted.count_ones()).sum();
+    asks.len() < REQUESTS_PER_TURN && parts < PARTS_PER_TURN
+}
+
 impl EpochFetcher {
-    /// Makes at most one request of an upstream that has just given these `names`. The node lacks the epochs that
-    /// begin at the `lacking` slots among them.
+    /// Makes one turn's requests of an upstream that has just given these `names`, to a request of the time `answered`.
+    /// The node lacks the epochs that begin at the `lacking` slots among them.
     pub(crate) fn ask(
         &mut self,
         env: &Env,
         out: &mut Outputs,
         peer: ValidatorIndex,
-        names: &[EpochName],
+        (names, answered): (&[EpochName], Time),
         mut lacking: Vec<Slot>,
     ) {
         let (now, gaps) = (env.now, unnamed_gaps(&env.cluster, names));
@@ -105,28 +130,42 @@ impl EpochFetcher {
         self.paused.retain(|slot, _| lacking.contains(slot));
         lacking.retain(|slot| self.paused.get(slot).is_none_or(|it| now >= it.until));
         self.turn = (self.turn + 1) % TURNS;
-        let Some(&first_slot) =
-            (if self.turn == 0 { out.rng.choice(&lacking) } else { lacking.first() })
-        else {
-            return;
-        };
-        let partial = self.partial.get_mut(&first_slot);
-        // Asking beyond the last epoch draws no answer until there is news.
-        let is_enclosed =
-            env.cluster.epochs().last().is_some_and(|it| it.spec().first_slot > first_slot);
-        if partial.is_none() && is_enclosed && gaps.contains(&first_slot) {
-            let pause = self.paused.entry(first_slot).or_insert(Pause { since: now, until: now });
+        if self.turn == 0 && !lacking.is_empty() {
+            let lucky = out.rng.usize(..lacking.len());
+            lacking[..=lucky].rotate_right(1);
+        }
+        // The answer for one epoch may bring the next ones too, so a turn begins only one.
+        let to_begin = lacking.iter().position(|slot| !self.partial.contains_key(slot));
+        let mut asks = Vec::new();
+        for (place, first_slot) in lacking.into_iter().enumerate() {
+            if to_begin == Some(place) && has_room(&asks) {
+                asks.push(AskEpoch { first_slot, first_part: 0, wanted: u32::MAX });
+                if gaps.contains(&first_slot) {
+                    self.pause_gap(env, first_slot);
+                }
+            }
+            while has_room(&asks)
+                && let Some(partial) = self.partial.get_mut(&first_slot)
+                && let Some((first_part, wanted)) = partial.next_run(now, answered)
+            {
+                asks.push(AskEpoch { first_slot, first_part, wanted });
+            }
+        }
+        for ask in asks {
+            let nonce = out.nonce(env);
+            self.open.truncate(MAX_OPEN * REQUESTS_PER_TURN - 1);
+            self.open.push_front(nonce);
+            out.send_message(env, peer, &Message::AskEpoch(nonce, ask));
+        }
+    }
+
+    /// Puts off the next request for the gap at `slot`. Asking beyond the last epoch needs no pause, since it draws no
+    /// answer until there is news.
+    fn pause_gap(&mut self, &Env { now, ref cluster, .. }: &Env, slot: Slot) {
+        if cluster.epochs().last().is_some_and(|it| it.spec().first_slot > slot) {
+            let pause = self.paused.entry(slot).or_insert(Pause { since: now, until: now });
             pause.until = now + (now - pause.since).min(LONGEST_PAUSE);
         }
-        let (first_part, wanted) = partial.and_then(Partial::next_parts).unwrap_or((0, u32::MAX));
-        let nonce = out.nonce(env);
-        self.open.truncate(MAX_OPEN - 1);
-        self.open.push_front(nonce);
-        out.send_message(
-            env,
-            peer,
-            &Message::AskEpoch(nonce, AskEpoch { first_slot, first_part, wanted }),
-        );
     }
 
     /// Keeps a part that answers the request with this `nonce`, and returns its epoch if that is now whole.
@@ -149,7 +188,7 @@ impl EpochFetcher {
             digest,
             count,
             parts: BTreeMap::new(),
-            next_part: 0,
+            asked_at: BTreeMap::new(),
             grew_at: now,
         });
         partial.parts.insert(number, spec);

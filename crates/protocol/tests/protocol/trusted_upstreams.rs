@@ -423,6 +423,26 @@ fn a_follower_keeps_up_with_a_hundred_epochs_a_second_however_far_behind_the_roo
     }
 }
 
+// Bug 1051.
+#[test]
+fn a_follower_keeps_up_with_an_epoch_of_two_thousand_members_in_every_slot() {
+    let others = Vec::from_iter((100..2100).map(|node| validator(node, 0)));
+    for loss in [0.0, 0.15] {
+        let mut net = with_epochs(ScheduleKind::Consensus);
+        let node = follower(&mut net, &[UPSTREAM]);
+        net.run(2000);
+        net.loss = loss;
+        for slot in 1000..1040 {
+            let mut spec = epoch(slot, slot, slot);
+            spec.validators.extend(others.iter().cloned());
+            net.with(UPSTREAM, |it, now| it.add_epoch(now, spec)).unwrap();
+            net.run(400);
+            let cluster = net.nodes[node].protocol.cluster();
+            assert!(slot < 1007 || cluster.governs(Slot(slot - 7)), "slot {slot}, loss {loss}");
+        }
+    }
+}
+
 // Bug 791.
 #[test]
 fn a_follower_on_another_fork_says_that_it_refuses_its_upstreams_roots() {
