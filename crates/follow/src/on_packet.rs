@@ -16,6 +16,7 @@ use kestrel_link::wire::packet::{Body, Packet, Route};
 use kestrel_shred::{CodedSet, PublicKey, Shred, Slot};
 
 use crate::Follow;
+use crate::reception::Source;
 
 impl Follow {
     /// Names an upstream, through which the node follows whenever no running epoch lists it, or it hears from no other
@@ -117,8 +118,12 @@ impl Follow {
             upstreams.reception.note_fed(&link.env, header, shred.index());
         }
         if is_useful {
-            let other = (!is_from_feeder).then_some(from);
-            upstreams.note_useful(&link.env, &mut link.out, header.slot, other);
+            let source = match route {
+                _ if !is_from_feeder => Source::Other(from),
+                Route::Feed => Source::Feed,
+                _ => Source::RepairByFeeder(from),
+            };
+            upstreams.note_useful(&link.env, &mut link.out, header.slot, source);
         }
     }
 

@@ -38,6 +38,27 @@ const FIRST_SHRED_WITHIN: Duration = ms(100);
 /// A feed has this long after a slot's end to begin a block that an upstream is known to have whole.
 const KNOWN_BLOCK_BEGINS_WITHIN: Duration = ms(200);
 
+/// A block that came mostly by the feeder's repair adds this much to the *doubt* of the feed's path, and one that the
+/// feed brought takes 1 away. So doubt grows if the feed misses over a fifth of the blocks, which ordinary loss does not cause.
+const DOUBT_PER_BLOCK: u32 = 4;
+
+/// With this much doubt, a path seems to lose the feed.
+const MOST_DOUBT: u32 = 3 * DOUBT_PER_BLOCK;
+
+/// Who sent a shred that was needed.
+#[derive(Clone, Copy)]
+pub(crate) enum Source {
+    Feed,
+    RepairByFeeder(ValidatorIndex),
+    Other(ValidatorIndex),
+}
+
+impl Source {
+    pub(crate) fn other(self) -> Option<ValidatorIndex> {
+        if let Self::Other(peer) = self { Some(peer) } else { None }
+    }
+}
+
 /// The shreds of one set that the feeder has brought.
 struct Arrivals {
     since: Time,
@@ -49,6 +70,8 @@ struct Arrivals {
 struct Sources {
     since: Time,
     feeder: u32,
+    /// How many of the feeder's had to be asked for, although its feed owed them.
+    repaired: u32,
     others: u32,
 }
 
@@ -69,6 +92,8 @@ pub(crate) struct Reception {
     /// Whether the feed has brought nothing since then, and has not been judged for that.
     is_on_trial: bool,
     sources: BTreeMap<Slot, Sources>,
+    /// See [`DOUBT_PER_BLOCK`].
+    doubt: u32,
     /// The tips with which upstreams have answered the polls of the last [`NEW_FOR`], and when each was polled.
     tips: VecDeque<(Time, ValidatorIndex, Option<Slot>)>,
 }
@@ -86,6 +111,7 @@ impl Default for Reception {
             moved_at: None,
             is_on_trial: false,
             sources,
+            doubt: 0,
             tips,
         }
     }
@@ -102,7 +128,7 @@ impl Reception {
     }
 
     pub(crate) fn note_move(&mut self, now: Time) {
-        (self.moved_at, self.is_on_trial) = (Some(now), true);
+        (self.moved_at, self.is_on_trial, self.doubt) = (Some(now), true, 0);
         self.counting.clear();
         self.sources.clear();
     }
@@ -138,16 +164,11 @@ impl Reception {
         tips.any(|&(.., tip)| tip.map_or(env.lanes().is_one(), is_before))
     }
 
-    /// Notes that a shred of `slot` was needed, and who sent it, unless that was the feeder. Returns whether that
+    /// Notes that a shred of `slot` was needed, and who sent it. Returns whether that
     /// shows the feeder to withhold: another has just supplied the first of a block that is overdue, or any of a
     /// live one although the feed has had time to begin. A node that is behind comes to the first kind late.
-    pub(crate) fn note_useful(
-        &mut self,
-        env: &Env,
-        slot: Slot,
-        other: Option<ValidatorIndex>,
-    ) -> bool {
-        let (now, schedule) = (env.now, env.schedule());
+    pub(crate) fn note_useful(&mut self, env: &Env, slot: Slot, source: Source) -> bool {
+        let (now, schedule, other) = (env.now, env.schedule(), source.other());
         let is_live = schedule.live(slot).contains(&now);
         let begins_by =
             self.moved_at.map(|at| at + env.cluster.clock().slot_len + FIRST_SHRED_WITHIN);
@@ -163,10 +184,12 @@ impl Reception {
         if !other.is_none_or(is_owed) {
             return false;
         }
+        let is_missed = matches!(source, Source::RepairByFeeder(feeder) if is_owed(feeder));
         let due = self.missed_at(env, slot).unwrap_or(Time::NEVER);
         let is_overdue = is_live && now >= due.min(schedule.end(slot) + WAVES_END_AFTER);
         let sources = self.sources.entry(slot);
-        let sources = sources.or_insert(Sources { since: now, feeder: 0, others: 0 });
+        let sources = sources.or_insert(Sources { since: now, feeder: 0, repaired: 0, others: 0 });
+        sources.repaired += u32::from(is_missed);
         *if other.is_none() { &mut sources.feeder } else { &mut sources.others } += 1;
         is_overdue && (sources.feeder, sources.others) == (0, 1)
     }
@@ -174,7 +197,17 @@ impl Reception {
     /// Judges a block that has just been completed, if it was the feeder's to send. The feeder withholds if others sent most of it. Less is
     /// ordinary: sets reach a validator out of order, so a follower sometimes asks for one that is about to come.
     pub(crate) fn shows_withholding(&mut self, slot: Slot) -> Option<bool> {
-        self.sources.remove(&slot).map(|it| it.others > it.feeder)
+        let Sources { feeder, repaired, others, .. } = self.sources.remove(&slot)?;
+        self.doubt = match 2 * repaired > feeder + others {
+            true => (self.doubt + DOUBT_PER_BLOCK).min(2 * MOST_DOUBT),
+            false => self.doubt.saturating_sub(1),
+        };
+        Some(others > feeder)
+    }
+
+    /// Whether the feeder's answers to repair arrive, and its feed does not.
+    pub(crate) fn loses_feed(&self) -> bool {
+        self.doubt >= MOST_DOUBT
     }
 
     /// From when the feed is not expected to bring any more of `slot`: a later slot has overtaken it,

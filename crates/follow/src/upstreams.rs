@@ -6,7 +6,7 @@
 //!
 //! Each address of an upstream is a path of its own. A silent upstream is whichever guest on those paths first
 //! makes an offer, since that is the first proof of a key. That path may lead through a stranger, so the others are
-//! tried again if the feed is withheld.
+//! tried again if the feed is withheld, or if only repair gets through.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -26,7 +26,7 @@ use kestrel_link::wire::nonce::Nonce;
 use kestrel_shred::{PublicKey, Slot};
 
 use crate::greeter::{Destination, Greeter};
-use crate::reception::Reception;
+use crate::reception::{Reception, Source};
 use crate::secrets::Secrets;
 
 /// How often an upstream is asked, and how often if it is only a standby of a node that is well fed.
@@ -82,6 +82,8 @@ struct Upstream {
     reclaim_at: Time,
     /// When its other paths were greeted for its withholding, unless it has changed paths or been silent since.
     others_tried_at: Option<Time>,
+    /// Until when a lost feed does not hasten those greetings again.
+    keeps_path_until: Time,
     /// The least round trip lately: a longer sample raises it only slowly, since queues add to it.
     round_trip: Option<Duration>,
     avoided_until: Time,
@@ -373,18 +375,20 @@ impl Upstreams {
             }
             None => {}
         }
+        // A stranger may behave well until the greetings have become rare.
+        let feeder = &mut self.named[feeder];
+        if self.reception.loses_feed()
+            && feeder.addresses.len() > 1
+            && env.now >= feeder.keeps_path_until
+        {
+            (feeder.reclaim_at, feeder.keeps_path_until) = (env.now, env.now + AVOIDANCE);
+        }
     }
 
     /// Notes that a shred of `slot` was needed, and avoids a feeder that has sent none of an overdue block.
-    pub(crate) fn note_useful(
-        &mut self,
-        env: &Env,
-        out: &mut Outputs,
-        slot: Slot,
-        other: Option<ValidatorIndex>,
-    ) {
-        self.supplier = other.or(self.supplier);
-        if self.reception.note_useful(env, slot, other) {
+    pub(crate) fn note_useful(&mut self, env: &Env, out: &mut Outputs, slot: Slot, source: Source) {
+        self.supplier = source.other().or(self.supplier);
+        if self.reception.note_useful(env, slot, source) {
             self.avoid_feeder(env, out, slot);
         }
     }
@@ -525,7 +529,7 @@ impl Upstreams {
             && let Some(guest) = upstream.peer().and_then(|peer| out.guests().get(peer))
         {
             greeter.reclaim(env, out, secrets, Destination::of(&guest));
-            if self.feeder == Some(number) && self.is_withheld {
+            if self.feeder == Some(number) && (self.is_withheld || self.reception.loses_feed()) {
                 for to in upstream.destinations(number).filter(|to| to.path != guest.path) {
                     greeter.reclaim(env, out, secrets, Destination { is_pinned: true, ..to });
                 }

@@ -405,7 +405,6 @@ fn a_stranger_at_an_upstreams_dead_address_does_not_keep_the_feed_of_a_follower(
 
 // Bug 162.
 #[test]
-#[should_panic(expected = "the stranger has the feed")]
 fn a_stranger_at_an_upstreams_dead_address_does_not_keep_the_feed_by_passing_repairs_on() {
     assert_is_fed_beside_a_dead_address(Some(1), usize::MAX);
 }
