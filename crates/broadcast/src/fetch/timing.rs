@@ -42,7 +42,12 @@ impl Timing<'_> {
     pub(super) fn due_at(&self, want: &Want) -> Time {
         let (slot, started) = (want.block.slot, self.env.started);
         let start = self.env.schedule().start(slot);
-        let was_missed = start < started && self.assembly.fed_by_tree(slot) < started;
+        let got_tail = || {
+            let last = self.assembly.find(slot, None, want.block.id.into());
+            self.needs_tail(want) && last.is_some_and(|set| set.repaired)
+        };
+        let was_missed =
+            (start < started && self.assembly.fed_by_tree(slot) < started) || got_tail();
         if want.is_overdue || was_missed || (want.trust.is_named() && !self.is_recipient(slot)) {
             return self.env.now;
         }
@@ -50,6 +55,15 @@ impl Timing<'_> {
         let is_timed_by_call = want.trust == Trust::Final || start == Time::NEVER;
         let began_by = if is_timed_by_call { want.named_at } else { Time::NEVER };
         self.done_at(slot, began_by, want.named_at)
+    }
+
+    /// Whether only the peers can tell if a named block was broadcast before this process started. They give its tail
+    /// once their own trees are silent.
+    pub(super) fn needs_tail(&self, want: &Want) -> bool {
+        want.trust.is_named()
+            && !self.is_following
+            && self.env.schedule().may_precede_process(want.block.slot)
+            && self.assembly.fed_by_tree(want.block.slot) < self.env.started
     }
 
     /// Nothing is asked for by its place before this time, which is quick to work out.

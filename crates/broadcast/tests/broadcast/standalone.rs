@@ -288,7 +288,6 @@ fn a_fetched_block_of_another_key_does_not_keep_the_leaders_out() {
 
 // Bug 425.
 #[test]
-#[should_panic(expected = "it waits for the trees")]
 fn a_restarted_node_fetches_an_old_block_at_once_if_slots_follow_consensus() {
     let file =
         ValidatorFile { schedule: ScheduleKind::Consensus, leaders: Vec::new(), ..file([1; 3]) };
@@ -303,6 +302,27 @@ fn a_restarted_node_fetches_an_old_block_at_once_if_slots_follow_consensus() {
     net.nodes[2].core.fetch(net.now, block).unwrap();
     net.run(500);
     assert!(net.nodes[2].has_delivered(block, b"a", 1), "it waits for the trees");
+}
+
+// Bug 425.
+#[test]
+fn a_restarted_node_fetches_an_old_block_at_once_whichever_slot_it_has_just_opened() {
+    for opened in [1, 2, 1000].map(Slot) {
+        let schedule = ScheduleKind::Consensus;
+        let file = ValidatorFile { schedule, leaders: Vec::new(), ..file([1; 3]) };
+        let mut net = Net::new(file, AMPLE);
+        for node in &mut net.nodes {
+            node.core.open_slot(net.now, Slot(1), key(0).public()).unwrap();
+        }
+        let block = net.publish(0, 1, &bytes(50_000, 1));
+        net.run(10_000);
+        net.nodes[2] = net.boot(2);
+        net.run(1000);
+        net.nodes[2].core.open_slot(net.now, opened, key(0).public()).unwrap();
+        net.nodes[2].core.fetch(net.now, block).unwrap();
+        net.run(500);
+        assert!(net.nodes[2].has_delivered(block, &bytes(50_000, 1), 1), "{opened:?}");
+    }
 }
 
 // Bug 448.

@@ -309,6 +309,13 @@ impl Schedule {
         self.openings.is_none() && self.start(slot) <= time
     }
 
+    /// Whether `slot` may be of any age although its times are recent or to come, since this process has opened no earlier one
+    /// in its lane.
+    pub fn may_precede_process(&self, slot: Slot) -> bool {
+        let (openings, slot) = self.locate(slot);
+        openings.is_some_and(|it| !it.began_before(slot))
+    }
+
     /// Whether the client opens the slots, and names the leaders that their epoch does not list.
     pub fn is_opened_by_client(&self) -> bool {
         self.openings.is_some()
