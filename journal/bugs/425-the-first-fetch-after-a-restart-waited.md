@@ -1,0 +1,26 @@
+# 425. If slots follow consensus, a restarted node's first fetch waited 1.3 s
+
+## How it showed
+
+It was among the known issues, with a marked test. A restarted transport was asked for a block that its peers had long had.
+
+## Cause
+
+A named block is left to the trees for as long as they may bring it. No clock dates a slot that follows consensus, so a new process took any slot for a new one.
+
+## Fix
+
+If the process has opened no earlier slot of the lane, and no tree has brought anything of the slot, it asks for the block's headers at once, and then for the tail.
+Peers give a tail only once their own trees have been silent for 400 ms. When it comes, the block is fetched.
+
+## Tests
+
+`a_restarted_node_fetches_an_old_block_at_once_if_slots_follow_consensus` was expected to fail, and passes. `a_restarted_node_fetches_an_old_block_at_once_whichever_slot_it_has_just_opened` is new.
+
+## Cost
+
+A few small requests for such a block, and a round trip more than on the clock. A peer that gives the tail too early causes a needless repair.
+
+## Failed tries
+
+None was built. A rule that a process without openings fetches at once would pass the first test, but an engine opens its present slot before it fetches.
