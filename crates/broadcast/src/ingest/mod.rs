@@ -21,6 +21,7 @@ mod unvetted;
 mod vetting;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use kestrel_link::cluster::epoch::ValidatorIndex;
@@ -38,6 +39,7 @@ use self::parked::{Awaited, Parked, Waiting};
 use self::partial_set::InsertOutcome;
 use self::unopened::Unopened;
 use self::vetting::{Verdict, Vetting};
+use crate::fetch::Trust;
 use crate::relay::maps::RelayMaps;
 
 /// Of the slots that the client has jumped far over, ten a second are taken unasked, and 256 in a burst. A listed
@@ -75,6 +77,15 @@ impl Ingest {
     /// When this node first dropped a shred of its feed of `slot`, which had waited too long for the slot to be opened.
     pub fn feed_dropped_at(&self, slot: Slot) -> Option<Time> {
         self.unopened.feed_dropped_at(slot)
+    }
+
+    /// Those of `slots` with a set that their epoch or their opening rules out. Such a set would pass for the leader's
+    /// in statuses and in repair, so the layer above must [forget](crate::Broadcast::forget_slots) these slots.
+    pub fn usurped_slots(&self, env: &Env, slots: &RangeInclusive<Slot>) -> BTreeSet<Slot> {
+        let counts =
+            |it: &Header| Trust::Asked.admits(env, it) && Trust::Asked.is_within_rule(env, it);
+        let is_usurped = |slot| self.assembly.sets(slot).any(|set| !counts(&set.header));
+        self.assembly.slots().filter(|&slot| slots.contains(&slot) && is_usurped(slot)).collect()
     }
 
     /// Decides whether a new set may enter (I2). Unasked, a node takes only sets of live slots that

@@ -104,16 +104,21 @@ impl Memory {
         }
     }
 
-    /// What it takes to answer a request; `None` if that is not here.
-    pub(super) fn excerpt(&self, asked: &Asked) -> Option<Excerpt> {
+    /// What it takes to answer a request; `None` if that is not here. Only a block that `counts` is given as its slot's.
+    pub(super) fn excerpt(
+        &self,
+        asked: &Asked,
+        counts: impl Fn(&BlockInfo) -> bool,
+    ) -> Option<Excerpt> {
         let kept = self.slots.get(&asked.slot)?;
+        let blocks =
+            Vec::from_iter(kept.blocks.iter().filter(|it| counts(&it.0)).map(|it| it.0.block));
         let sets = match (asked.set(), asked.named_set()) {
             (Some(id), _) => BTreeMap::from([(id, kept.set(id)?.clone())]),
             (None, Some(id)) if kept.set(id).is_none() => return None,
-            (None, None) if kept.blocks.is_empty() => return None,
+            (None, None) if blocks.is_empty() => return None,
             (None, _) => kept.sets.iter().map(|set| (set.header().id(), set.clone())).collect(),
         };
-        let blocks = kept.blocks.iter().map(|(info, _)| info.block).collect();
         Some(Excerpt { sets, blocks })
     }
 }

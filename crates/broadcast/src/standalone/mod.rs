@@ -7,6 +7,7 @@ mod memory;
 mod witnesses;
 
 use std::collections::{BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -175,7 +176,7 @@ impl Standalone {
                 let cluster = link.cluster().with_epoch(spec.clone())?;
                 if let Some(gained) = link.cluster().gained_by(&spec) {
                     broadcast.enter_epoch(link, cluster, gained.clone());
-                    broadcast.release_waiting(link, gained);
+                    follow_leaders(broadcast, link, gained);
                 }
             }
             Ok(())
@@ -186,7 +187,7 @@ impl Standalone {
     pub fn open_slot(&mut self, now: Time, slot: Slot, leader: PublicKey) -> Result<(), OpenError> {
         self.at(now, |broadcast, link| {
             broadcast.open_slot(link, slot, leader)?;
-            broadcast.release_waiting(link, slot..=slot);
+            follow_leaders(broadcast, link, slot..=slot);
             Ok(())
         })
         .inspect(|()| self.evidence.note_opening(slot, leader))
@@ -342,7 +343,7 @@ impl Standalone {
                 Output::Sent(block) => events.push_back(Event::Sent(block)),
                 Output::Failed(slot, why) => events.push_back(Event::Failed(slot, why)),
                 Output::Asked(asked) => {
-                    let excerpt = self.memory.excerpt(&asked);
+                    let excerpt = self.memory.excerpt(&asked, |it| !self.link.env.rules_out(it));
                     events.push_back(Event::Asked(asked, excerpt));
                 }
                 Output::Message(
@@ -448,4 +449,12 @@ impl Standalone {
             self.at(now, |broadcast, link| broadcast.forget_old_epochs(link, running));
         }
     }
+}
+
+/// Has the broadcast collect the blocks of `slots` from their leaders, who have just become known. A block of another
+/// key that the client has fetched stays in memory, but only under its id.
+fn follow_leaders(broadcast: &mut Broadcast, link: &mut Link, slots: RangeInclusive<Slot>) {
+    let usurped = broadcast.ingest.usurped_slots(&link.env, &slots);
+    broadcast.forget_slots(|slot| usurped.contains(&slot));
+    broadcast.release_waiting(link, slots);
 }

@@ -286,6 +286,30 @@ fn a_fetched_block_of_another_key_does_not_keep_the_leaders_out() {
     assert!(net.nodes[1].has_delivered(block, b"b", 1));
 }
 
+// Bug 1050.
+#[test]
+fn nodes_that_have_fetched_another_keys_block_recover_the_leaders_after_an_outage() {
+    for outage_ms in [200, 2500] {
+        let (schedule, slot) = (ScheduleKind::Consensus, Slot(1));
+        let file = ValidatorFile { schedule, leaders: Vec::new(), ..file([1; 4]) };
+        let mut net = Net::new(file, AMPLE);
+        net.nodes[0].core.open_slot(net.now, slot, key(0).public()).unwrap();
+        let usurped = net.publish(0, slot.0, b"a");
+        net.nodes[1..].iter_mut().for_each(|it| it.core.fetch(net.now, usurped).unwrap());
+        net.run(2000);
+        for node in &mut net.nodes[1..] {
+            assert!(node.has_delivered(usurped, b"a", 1));
+            node.core.open_slot(net.now, slot, key(2).public()).unwrap();
+        }
+        (net.nodes[0].linked, net.nodes[1].linked) = (false, false);
+        let block = net.publish(2, slot.0, b"b");
+        net.run(outage_ms);
+        net.nodes[1].linked = true;
+        net.run(3000);
+        assert!(net.nodes[1].has_delivered(block, b"b", 1), "after {outage_ms} ms");
+    }
+}
+
 // Bug 425.
 #[test]
 fn a_restarted_node_fetches_an_old_block_at_once_if_slots_follow_consensus() {

@@ -3,11 +3,9 @@
 //! Neither changes a leader that was known. But the client may have had a block fetched by its id before
 //! that. Every header names its signer, so a block that somebody else signed is then found and *voided* (I8).
 
-use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use kestrel_broadcast::Broadcast;
-use kestrel_broadcast::fetch::Trust;
 use kestrel_link::Link;
 use kestrel_link::cluster::epoch::EpochSpec;
 use kestrel_link::cluster::opening::OpenError;
@@ -163,14 +161,8 @@ impl Ledger {
             let covered = self.finality.covered(&self.forks);
             blocks.retain(|it| env.cluster.epoch_rules_out(it) || !covered.contains(&it.block));
         }
-        let is_usurped = |slot| {
-            assembly.sets(slot).any(|set| {
-                !Trust::Asked.admits(env, &set.header)
-                    || !Trust::Asked.is_within_rule(env, &set.header)
-            })
-        };
-        let unfinished = assembly.slots().filter(|&slot| slots.contains(&slot) && is_usurped(slot));
-        let emptied = BTreeSet::from_iter(unfinished.chain(blocks.iter().map(|it| it.block.slot)));
+        let mut emptied = broadcast.ingest.usurped_slots(env, &slots);
+        emptied.extend(blocks.iter().map(|it| it.block.slot));
 
         broadcast.forget_slots(|slot| emptied.contains(&slot));
         if !blocks.is_empty() {
