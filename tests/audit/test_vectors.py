@@ -128,6 +128,7 @@ def test_messages_match():
         "path_probe_of_40_bytes": (wire.PATH_PROBE, NONCE, wire.u64(7) + bytes(5)),
         "path_echo_of_40_bytes": (wire.PATH_ECHO, NONCE, wire.u64(7) + bytes(5)),
         "vote_of_topic_7": (wire.VOTE, NONCE, wire.u64(9) + (7).to_bytes(4, "little") + b"yes"),
+        "trace_after_2_hops": (26, NONCE, CHALLENGE + b"\2"),
         "ask_decided": (22, NONCE),
         "decided_700_ms_ago": (23, NONCE, b"\2" + PARENT[1] + wire.u64(700, 2, 9) + CHALLENGE),
         "ask_epoch_parts_32_and_34": (24, NONCE, wire.u64(2) + struct.pack("<II", 32, 5)),

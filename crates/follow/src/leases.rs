@@ -39,6 +39,10 @@ const LEADING_IN_FEEDS: f64 = 2.5;
 /// A follower may have the parts of epochs that its rate allows in this time at once.
 const PARTS_BURST: Duration = ms(500);
 
+/// So many traces of one follower are passed on: 50 a second, and as many at once.
+const TRACE_COST: Duration = ms(20);
+const TRACE_BURST: Duration = ms(1000);
+
 struct Lease {
     key: PublicKey,
     /// Whether the policy lists the key. Searching the list for each lease would make a `Hello` costly.
@@ -50,6 +54,7 @@ struct Lease {
     fed_since: Option<Time>,
     feed: Feed,
     epoch_parts: RateLimiter,
+    traces: RateLimiter,
 }
 
 #[derive(Default)]
@@ -92,6 +97,16 @@ impl Leases {
         let lease = self.leases.get_mut(&peer).ok_or(DropReason::Unsolicited)?;
         let cost = PART_PERIOD * if lease.is_listed || lease.fed_since.is_some() { 1 } else { 2 };
         lease.epoch_parts.admit(now, cost, PARTS_BURST).then_some(()).ok_or(DropReason::OverBudget)
+    }
+
+    /// Takes one trace from the budget of `peer`.
+    pub(crate) fn admit_trace(
+        &mut self,
+        now: Time,
+        peer: ValidatorIndex,
+    ) -> Result<(), DropReason> {
+        let lease = self.leases.get_mut(&peer).ok_or(DropReason::Unsolicited)?;
+        lease.traces.admit(now, TRACE_COST, TRACE_BURST).then_some(()).ok_or(DropReason::OverBudget)
     }
 
     pub(crate) fn len(&self) -> usize {
@@ -172,6 +187,7 @@ impl Leases {
             fed_since: None,
             feed: Feed::default(),
             epoch_parts: RateLimiter::default(),
+            traces: RateLimiter::default(),
         };
         let lease = self.leases.entry(peer).or_insert_with(new);
         (lease.challenge, lease.ends) = (challenge, ends);

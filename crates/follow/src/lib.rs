@@ -1,4 +1,4 @@
-//! Followers: nodes that no running epoch lists, and that get their blocks from *upstreams* (F1 to F8).
+//! Followers: nodes that no running epoch lists, and that get their blocks from *upstreams* (F1 to F9).
 //!
 //! ```text
 //!   follower                                upstream
@@ -19,6 +19,7 @@
 //! | `feed` | upstream | how many shreds of each set a follower is sent, and when |
 //! | `greeter` | follower | which cookies make a guest |
 //! | `upstreams` | follower | whom to greet, and whose feed to take |
+//! | `rings` | follower | whose feed comes through this node |
 //! | `reception` | follower | how much of the feed arrives, and what it has missed |
 //! | `trust` | follower | which roots and epochs of a trusted upstream count |
 //! | `stand_ins` | any node | whom else to greet, when repair has stalled |
@@ -33,6 +34,7 @@ mod on_packet;
 mod on_trust;
 mod policy;
 mod reception;
+mod rings;
 mod secrets;
 mod stand_ins;
 mod timers;

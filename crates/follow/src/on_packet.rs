@@ -163,6 +163,10 @@ impl Follow {
                     broadcast.fetcher.schedule_round(env.now);
                 }
             }
+            Message::Trace(nonce, trace) => {
+                self.leases.admit_trace(env.now, from)?;
+                self.upstreams.handle_trace(env, out, &self.secrets, (nonce, trace));
+            }
             Message::Decided(nonce, decided) => self.handle_decided(link, from, nonce, decided)?,
             Message::AskEpoch(nonce, ask) => self.tell_epoch(link, from, nonce, ask)?,
             Message::EpochPart(nonce, part) => self.handle_epoch_part(link, from, nonce, part)?,

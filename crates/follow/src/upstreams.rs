@@ -20,13 +20,14 @@ use kestrel_link::io::outputs::Outputs;
 use kestrel_link::peer_table::{Contact, GuestRow};
 use kestrel_link::policy::{LONGEST_ROUND_TRIP, LONGEST_RUN_OF_LOSSES, UNKNOWN_ROUND_TRIP};
 use kestrel_link::time::{Time, ms};
-use kestrel_link::wire::lease::{FeedPlace, Follow, Offer};
+use kestrel_link::wire::lease::{FeedPlace, Follow, Offer, Trace};
 use kestrel_link::wire::message::Message;
 use kestrel_link::wire::nonce::Nonce;
 use kestrel_shred::{PublicKey, Slot};
 
 use crate::greeter::{Destination, Greeter};
 use crate::reception::{Reception, Source};
+use crate::rings::{self, Descent};
 use crate::secrets::Secrets;
 
 /// How often an upstream is asked, and how often if it is only a standby of a node that is well fed.
@@ -96,6 +97,7 @@ struct Upstream {
     /// The last depth that it offered, and from when that shows a way to the validators.
     last_depth: Option<u8>,
     settles_at: Time,
+    descent: Descent,
 }
 
 /// How undesirable an upstream's feed is, the weightiest reason first.
@@ -152,6 +154,7 @@ impl Upstream {
 
     fn would_feed(&self, now: Time) -> bool {
         self.live_offer(now).is_some_and(|it| it.depth.is_some() && it.place != FeedPlace::Full)
+            && !self.descent.is_below(now)
     }
 
     fn destinations(&self, number: usize) -> impl Iterator<Item = Destination> {
@@ -344,6 +347,9 @@ impl Upstreams {
         (upstream.offer, upstream.answered, upstream.awaited_since) = (Some(offer), nonce, None);
         let round_trip = upstream.round_trip.map_or(sample, |it| sample.min((it * 7 + sample) / 8));
         (upstream.round_trip, upstream.heard_at) = (Some(round_trip), Some(now));
+        if offer.depth.is_some() && offer.depth < upstream.last_depth {
+            upstream.descent.note_rise(now);
+        }
         if let Some(depth) = offer.depth
             && upstream.last_depth.replace(depth).is_some_and(|last| depth > last)
         {
@@ -361,6 +367,40 @@ impl Upstreams {
         }
         self.wake_at = Some(now);
         Ok(())
+    }
+
+    /// Takes back one of this node's traces, or passes another's on to the feeder. A feed that runs in a ring is given up.
+    pub(crate) fn handle_trace(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        secrets: &Secrets,
+        (nonce, trace): (Nonce, Trace),
+    ) {
+        let is_own = |&number: &usize| rings::trace(secrets, number, nonce).token == trace.token;
+        if let Some(number) = (0..self.named.len()).find(is_own) {
+            let descent = &mut self.named[number].descent;
+            descent.note_return(nonce);
+            if self.feeder.take_if(|it| *it == number && descent.is_below(env.now)).is_some() {
+                self.wake_at = Some(env.now);
+            }
+        } else if let Some((feeder, trace)) = self.feeder().zip(trace.passed_on())
+            && self.depth(env.now) != Some(1)
+        {
+            out.send_message(env, feeder, &Message::Trace(nonce, trace));
+        }
+    }
+
+    /// Whether the feed of an upstream may come through this node, and then through another.
+    fn needs_trace(&self, now: Time, out: &Outputs, number: usize) -> bool {
+        let upstream = &self.named[number];
+        let Some(depth) = upstream.rank(now).depth.filter(|&it| it >= 2) else { return false };
+        !out.fed.is_empty()
+            && match self.feeder == Some(number) {
+                // The depths in a ring keep growing.
+                true => now < upstream.settles_at,
+                false => self.depth(now).is_none_or(|own| depth >= own + 2),
+            }
     }
 
     /// Notes that a block of `slot` is complete, and avoids a feeder that has been withholding.
@@ -538,6 +578,15 @@ impl Upstreams {
             upstream.reclaim_at = now + FIRST_RECLAIM + (now - upstream.missed_at) / 2;
         }
         self.send_follow(env, out, number);
+        if let Some(peer) = self.named[number].peer().filter(|_| self.needs_trace(now, out, number))
+        {
+            let nonce = out.nonce(env);
+            out.send_message(
+                env,
+                peer,
+                &Message::Trace(nonce, rings::trace(secrets, number, nonce)),
+            );
+        }
     }
 
     fn send_follow(&mut self, env: &Env, out: &mut Outputs, number: usize) {

@@ -12,7 +12,7 @@ use kestrel_link::cluster::{Cluster, MAX_VALIDATORS, ValidatorFile};
 use kestrel_link::time::Time;
 use kestrel_link::wire::feedback::{Bitmap, Position, RateCode, Report};
 use kestrel_link::wire::greeting::Greeting;
-use kestrel_link::wire::lease::{FeedPlace, Follow, Offer};
+use kestrel_link::wire::lease::{FeedPlace, Follow, Offer, Trace};
 use kestrel_link::wire::message::{Message, Probe, Request};
 use kestrel_link::wire::nonce::{Nonce, ProcessId};
 use kestrel_link::wire::packet::{Body, ENVELOPE_BYTES, MAX_DATAGRAM_BYTES, Packet, Route};
@@ -189,6 +189,7 @@ fn messages(cluster: &Cluster) -> Vec<(&'static str, Message)> {
             "vote_of_topic_7",
             Message::Vote(NONCE, ProcessId(9), VoteBody { topic: Topic(7), bytes: "yes".into() }),
         ),
+        ("trace_after_2_hops", Message::Trace(NONCE, Trace { token: challenge, hops: 2 })),
         ("ask_decided", Message::AskDecided(NONCE)),
         ("decided_700_ms_ago", Message::Decided(NONCE, decided)),
         (

@@ -1,4 +1,4 @@
-//! The two messages by which a follower keeps its place at an upstream, and asks for a feed (F3).
+//! The messages by which a follower keeps its place at an upstream, asks for a feed (F3), and learns where one comes from (F9).
 
 use bytes::{Buf, BufMut};
 
@@ -28,6 +28,15 @@ pub struct Offer {
     pub challenge: u64,
 }
 
+/// What a follower sends up the feeds from one of its upstreams. If it comes back, that upstream is below the follower.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Trace {
+    /// A number that only the first sender can make or recognize.
+    pub token: u64,
+    /// How many nodes have passed it on, below [`MAX_DEPTH`].
+    pub hops: u8,
+}
+
 /// Whether an upstream has a place for a follower among its feeds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FeedPlace {
@@ -50,6 +59,23 @@ impl Follow {
         let wants_feed = rest.try_get_u8().ok().filter(|&flag| flag <= 1)? == 1;
         let delivery_percent = rest.try_get_u8().ok().filter(|&percent| percent <= 100)?;
         Some(Self { wants_feed, delivery_percent, echo })
+    }
+}
+
+impl Trace {
+    /// The trace as a node passes it on, unless it has gone far enough.
+    pub fn passed_on(self) -> Option<Self> {
+        Some(Self { hops: self.hops + 1, ..self }).filter(|it| it.hops < MAX_DEPTH)
+    }
+
+    pub(super) fn write_to(&self, out: &mut Vec<u8>) {
+        out.put_u64_le(self.token);
+        out.put_u8(self.hops);
+    }
+
+    pub(super) fn read(rest: &mut &[u8]) -> Option<Self> {
+        let token = rest.try_get_u64_le().ok()?;
+        Some(Self { token, hops: rest.try_get_u8().ok().filter(|&hops| hops < MAX_DEPTH)? })
     }
 }
 

@@ -7,7 +7,7 @@ use kestrel_shred::{BlockId, BlockRef, Header, Malformed, SetId, Slot};
 
 use crate::wire::feedback::Report;
 use crate::wire::fields::{array, slot};
-use crate::wire::lease::{Follow, Offer};
+use crate::wire::lease::{Follow, Offer, Trace};
 use crate::wire::nonce::{Nonce, ProcessId};
 use crate::wire::packet::{Body, Route};
 use crate::wire::path_probe::PathProbe;
@@ -52,6 +52,8 @@ pub enum Message {
     Follow(Nonce, Follow),
     /// The upstream's answer.
     Offer(Nonce, Offer),
+    /// A follower looks for a ring of feeds. The nonce is that of the first sender.
+    Trace(Nonce, Trace),
     /// A follower asks an upstream that it trusts for its root and the names of its epochs.
     AskDecided(Nonce),
     /// The upstream's answer.
@@ -148,6 +150,7 @@ const ASK_DECIDED: u8 = 22;
 const DECIDED: u8 = 23;
 const ASK_EPOCH: u8 = 24;
 const EPOCH_PART: u8 = 25;
+const TRACE: u8 = 26;
 const STATUS: u8 = 30;
 const WISH: u8 = 35;
 const GRANT: u8 = 36;
@@ -251,6 +254,11 @@ impl Message {
                 offer.write_to(&mut out);
                 out
             }
+            Self::Trace(nonce, trace) => {
+                let mut out = start(TRACE, nonce.0);
+                trace.write_to(&mut out);
+                out
+            }
             Self::AskDecided(nonce) => start(ASK_DECIDED, nonce.0),
             Self::Decided(nonce, decided) => {
                 let mut out = start(DECIDED, nonce.0);
@@ -329,7 +337,7 @@ impl Message {
     pub(crate) fn asking_nonce(bytes: &[u8]) -> Option<Nonce> {
         let (&kind, mut rest) = bytes.split_first()?;
         let asks = matches!(kind, PROBE | WISH | ASK_RELAY_MAP | VOTE)
-            || Self::flow(bytes) == Flow::Request;
+            || (Self::flow(bytes) == Flow::Request && kind != TRACE);
         rest.try_get_u64_le().ok().filter(|_| asks).map(Nonce)
     }
 
@@ -349,7 +357,7 @@ impl Message {
         match bytes.first().copied() {
             Some(
                 ASK_SHREDS | ASK_HEADERS | ASK_TAIL | ASK_ANY_TAIL | ASK_STATUS | FOLLOW
-                | ASK_DECIDED | ASK_EPOCH,
+                | ASK_DECIDED | ASK_EPOCH | TRACE,
             ) => Flow::Request,
             Some(NOTHING | HEADERS | TIP | OFFER | DECIDED | EPOCH_PART | CLOCK) => Flow::Answer,
             Some(SHOWN) => Flow::Evidence,
@@ -390,6 +398,7 @@ impl Message {
             GRANT => Self::Grant(nonce, Grant::read(take(rest))?),
             FOLLOW => Self::Follow(nonce, Follow::read(rest)?),
             OFFER => Self::Offer(nonce, Offer::read(rest)?),
+            TRACE => Self::Trace(nonce, Trace::read(rest)?),
             ASK_DECIDED => Self::AskDecided(nonce),
             DECIDED => Self::Decided(nonce, Decided::read(rest)?),
             ASK_EPOCH => Self::AskEpoch(nonce, AskEpoch::read(rest)?),

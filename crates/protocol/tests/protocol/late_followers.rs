@@ -421,7 +421,6 @@ fn a_follower_stays_ready_and_keeps_its_feeder_if_finality_takes_more_blocks_tha
 
 // Bug 744.
 #[test]
-#[should_panic(expected = "the followers have formed a ring")]
 fn a_follower_whose_feed_is_withheld_takes_none_from_below_itself() {
     let mut net = open_net();
     // Validator 2 has no feed left, but answers repair.
