@@ -1,4 +1,4 @@
-# 162. A stranger took a follower's feed through an upstream's dead address (open if it passes repairs on)
+# 162. A stranger took a follower's feed through an upstream's dead address
 
 ## How it showed
 
@@ -15,16 +15,19 @@ Each address is a path, and a bound `Join` wins only on its own path. On the dea
 While its feeder withholds, a follower that knows its address greets the feeder's other addresses too, with `Join`s that are good only from its own. It changes to the first of those paths that answers a later `Follow`.
 It does so at once when the withholding begins, and then after pauses that grow by half.
 
+A feeder counts as withholding only if the blocks come by another path, or from another node. So a stranger that also passed on the answers to repair still kept the feed.
+The follower now also tries the other addresses if over a fifth of the blocks, and at least three, come mostly by the feeder's own repair. Ordinary loss does not cause that, since a feed is sized for it.
+
 ## What is left
 
-A feeder counts as withholding only if the blocks come by another path, or from another node. So a stranger that also passes on the upstream's answers to repair keeps the feed, and blocks come by repair.
+A follower that does not know its address cannot tell the paths apart, which is [bug 102](102-a-faster-stranger-borrows-a-followers-join.md). A stranger that passes on four blocks in five keeps the path.
 
 ## Tests
 
 - `a_stranger_at_an_upstreams_dead_address_does_not_keep_the_feed_of_a_follower`, which fails without the fix
 - `a_follower_changes_between_two_live_paths_only_if_they_withhold_and_ever_more_rarely`
 
-`a_stranger_at_an_upstreams_dead_address_does_not_keep_the_feed_by_passing_repairs_on` is expected to fail.
+`a_stranger_at_an_upstreams_dead_address_does_not_keep_the_feed_by_passing_repairs_on` was expected to fail until the second part of the fix, which was not run on real processes.
 
 The attack was rerun once on real processes. The follower counted 3 withheld feeds, and then had the feed at its own address.
 
@@ -39,4 +42,4 @@ If a bound `Join` took all the key's paths at the upstream, the follower's own r
 
 ## Review
 
-An independent tester reran the case on real processes at `dc5bd0c`, attacked the fix, and found no new fault in it.
+An independent tester reran the case on real processes at `dc5bd0c`, attacked the first part of the fix, and found no new fault in it.
