@@ -5,4 +5,4 @@
 - **Cause:** A node left its own stake out when it weighed the answers. It also believed a third of the stake before the rest could answer.
 - **Fix:** The odd answers must weigh as much as the others and the node together. Unless they are over half of all stake, the survey gets 2 s first.
 - **Test:** `a_minority_of_over_a_third_with_other_settings_makes_only_itself_unready`, seen to fail without the fix.
-- **Cost:** A node with over half of the stake no longer learns that its own clock is slow.
+- **Cost:** A node with over half of the stake learns that its own clock is slow only if no peer agrees with it.

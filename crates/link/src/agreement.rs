@@ -157,7 +157,8 @@ impl Agreement {
         // The first few peers that a node hears may be a minority, which must not make it unready.
         let has_heard_enough = env.now >= env.started + ANSWER_LIFETIME
             || upstreams.is_some_and(|all| self.answers.len() >= all.len());
-        odd > usual && odd >= usual + own && (is_enough || (usual == 0 && has_heard_enough))
+        // A node that no peer agrees with may be wrong about its own stake too.
+        odd > usual && ((is_enough && odd >= usual + own) || (usual == 0 && has_heard_enough))
     }
 
     /// The stake of the other answers, and that of the odd ones. A follower's upstreams weigh alike.

@@ -88,6 +88,9 @@ class SharedSigner(Signer):
     def __init__(self, node, owner):
         self._node, self._key_file = node, owner.folder / "signing.key"
         if node is owner:
+            slots = node.folder / "signing.key.slots" / node.key.hex()
+            slots.mkdir(parents=True, exist_ok=True)
+            (slots / node.cluster.file["cluster"]).write_text("none\n")
             super().__init__(node)
         else:
             node.cluster.companions.append(self)

@@ -55,16 +55,16 @@ pub async fn run(args: Args) -> Outcome {
 
 async fn take_over(args: &Args) -> Result<()> {
     let spare = args.node.open().await?;
+    if let Some(floor) = args.floor {
+        allow_signing::check_distance(&spare.status().await?, Slot(floor), args.far_ahead)?;
+    }
     let mut ticket = spare.bid().await?;
     if let Some(old) = args.old_host()? {
         let old = Client::connect(&old).await.context(NotConnected)?;
         ticket = old.hand_over(ticket).await.context("the old host has not handed over")?;
     }
     let term = match args.floor.map(Slot) {
-        Some(floor) => {
-            allow_signing::check_distance(&spare.status().await?, floor, args.far_ahead)?;
-            spare.force_take_over(ticket, floor).await?.number
-        }
+        Some(floor) => spare.force_take_over(ticket, floor).await?.number,
         None => spare.take_over(ticket).await?.number,
     };
     let signs = allow_signing::describe(&spare.status().await?);

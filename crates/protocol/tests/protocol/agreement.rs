@@ -169,7 +169,7 @@ fn a_node_with_other_settings_finds_out_within_a_few_round_trips() {
 // Bug 1031.
 #[test]
 fn a_minority_of_over_a_third_with_other_settings_makes_only_itself_unready() {
-    for stakes in [vec![33, 33, 35], vec![60, 40], vec![90, 10]] {
+    for stakes in [vec![33, 33, 35], vec![50, 10, 40], vec![89, 1, 10]] {
         let (odd, file) = (stakes.len() - 1, file(stakes));
         let mut net = Net::new(file.clone());
         restart_with(&mut net, odd, with_other_fanout(file));
@@ -180,4 +180,14 @@ fn a_minority_of_over_a_third_with_other_settings_makes_only_itself_unready() {
             net.restart(0, Disk::default());
         }
     }
+}
+
+// Bugs 1200 and 1203.
+#[test]
+fn a_node_that_no_peer_agrees_with_says_so_however_much_stake_it_thinks_it_has() {
+    let mut net = Net::new(file([1; 4]));
+    net.chain(0..2, 1000);
+    restart_with(&mut net, 3, file([1, 1, 1, 10]));
+    net.run(16_000);
+    assert_eq!(readiness(&net, 3), Err(NotReady::OtherEpoch));
 }
