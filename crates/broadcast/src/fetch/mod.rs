@@ -102,6 +102,11 @@ impl Fetcher {
         self.requests.search.guests = guests.collect();
     }
 
+    /// Says which leader has built on the wanted block of each of these slots, and so should have all of it.
+    pub fn set_builders(&mut self, builders: BTreeMap<Slot, ValidatorIndex>) {
+        self.requests.builders = builders;
+    }
+
     pub fn search(&self) -> &Search {
         &self.requests.search
     }

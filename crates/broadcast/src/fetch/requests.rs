@@ -189,6 +189,8 @@ pub(super) struct Requests {
     pub(super) search: Search,
     pub(super) pace: Pace,
     holder: Option<Holder>,
+    /// For the slots of lacking parents, a leader that has built on them.
+    pub(super) builders: BTreeMap<Slot, ValidatorIndex>,
     /// An estimate of the share of requested shreds that arrive, from peers that answer at all.
     delivery: f64,
 }
@@ -204,6 +206,7 @@ impl Default for Requests {
             search,
             pace,
             holder: None,
+            builders: BTreeMap::new(),
             delivery: INITIAL_DELIVERY,
         }
     }
@@ -405,7 +408,8 @@ impl Requests {
 
     /// The peer, if any, that gets the first of a request's `hedge` copies. A known holder of the
     /// slot is usually asked again. Until one is found, a block that has been refused is sometimes
-    /// asked of its leader, though rarely enough that a whole cluster does not swamp the leader.
+    /// asked of its leader, though rarely enough that a whole cluster does not swamp the leader. A leader that has
+    /// built on the block is asked as often, and before a holder, which may have only a part.
     fn favourite(
         &self,
         env: &Env,
@@ -414,13 +418,20 @@ impl Requests {
         hedge: usize,
         attempt: &Attempt,
     ) -> Option<ValidatorIndex> {
+        let one_in = (env.cluster.epoch(slot).members().len() / ASKERS_OF_LEADER).max(2);
+        if let Some(&builder) = self.builders.get(&slot)
+            && Some(builder) != env.me
+            && attempt.refusals > 0
+            && out.rng.usize(..one_in) < hedge
+        {
+            return Some(builder);
+        }
         if let Some(holder) = self.holder.filter(|holder| holder.slot == slot)
             && (hedge > 1 || out.rng.u8(..SKIP_HOLDER_ONE_IN) > 0)
         {
             return Some(holder.peer);
         }
         let leader = env.cluster.leader(slot);
-        let one_in = (env.cluster.epoch(slot).members().len() / ASKERS_OF_LEADER).max(2);
         let is_due = attempt.refusals > 0 && out.rng.usize(..one_in) < hedge;
         (is_due && Some(leader) != env.me).then_some(leader)
     }

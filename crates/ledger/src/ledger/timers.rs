@@ -140,6 +140,11 @@ impl Ledger {
         };
         let plan = planner.plan(&mut self.finality, &mut self.mending, &mut link.out.rng);
         broadcast.fetcher.replace(plan);
+        let builders = self.wants.iter().filter_map(|(block, _)| {
+            let child = self.forks[block.slot].first_child(block)?;
+            Some((block.slot, env.cluster.index_of(&child.signer)?))
+        });
+        broadcast.fetcher.set_builders(builders.collect());
         if let Some(next) = self.finality.next_block().filter(|_| may_use_reserve) {
             self.write_queue.reserve_for(broadcast.fetcher.sets_of(assembly, next));
         }

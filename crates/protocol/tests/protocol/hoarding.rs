@@ -147,13 +147,23 @@ fn a_made_up_parent_does_not_let_a_member_label_an_honest_blocks_shreds_as_repai
 #[test]
 #[should_panic(expected = "the child is not connected")]
 fn the_child_of_a_full_block_that_only_its_leader_was_given_is_connected_within_a_second() {
+    assert_a_full_block_spreads_within(1000);
+}
+
+// Bug 1113.
+#[test]
+fn the_sets_that_only_the_next_leader_has_are_asked_of_that_leader() {
+    assert_a_full_block_spreads_within(5000);
+}
+
+fn assert_a_full_block_spreads_within(ms: u64) {
     let mut net = after_a_hoarder(true);
     net.distance = |_, _| 80;
     net.run_to_slot(1);
     let hoarded = net.shred(0, None, &bytes(8_000_000, 1));
     let parent = give(&mut net, &hoarded, 1..2);
     let block = net.publish(1, Some(parent), &bytes(50_000, 1));
-    net.run(1000);
+    net.run(ms);
     assert!(net.nodes[1..].iter().all(|node| node.completed(block).is_some()));
     assert!(all_have_connected(&net, block), "the child is not connected");
 }

@@ -259,6 +259,11 @@ impl LaneForks {
         self.blocks.children(Some(block)).any(|child| self.versions(child.slot) == 1)
     }
 
+    /// The earliest held child of `block`.
+    pub fn first_child(&self, block: BlockRef) -> Option<BlockInfo> {
+        self.info(self.blocks.children(Some(block)).next()?)
+    }
+
     /// The version of `slot` on which other keys than `leader` have built in over half as many slots again as on any
     /// other. Each new favourite takes that many more blocks, so a slot can have only a dozen.
     pub fn favourite(&self, slot: Slot, leader: PublicKey) -> Option<BlockRef> {
