@@ -1,4 +1,4 @@
-# 425. If slots follow consensus, a restarted node's first fetch waited 1.3 s
+# 425. If slots follow consensus, a restarted transport's first fetch waited 1.3 s
 
 ## How it showed
 
@@ -10,7 +10,7 @@ A named block is left to the trees for as long as they may bring it. No clock da
 
 ## Fix
 
-If the process has opened no earlier slot of the lane, and no tree has brought anything of the slot, it asks for the block's headers at once, and then for the tail.
+If the process has opened no earlier slot of the lane, and no tree has brought anything of the slot, it asks for the tail of a block that its client fetches or awaits.
 Peers give a tail only once their own trees have been silent for 400 ms. When it comes, the block is fetched.
 
 ## Tests
@@ -23,4 +23,7 @@ A few small requests for such a block, and a round trip more than on the clock. 
 
 ## Failed tries
 
-None was built. A rule that a process without openings fetches at once would pass the first test, but an engine opens its present slot before it fetches.
+The first build also did this for final blocks, and asked for headers in an open slot. Six tests failed: a tail is the whole of a small block, so a node took blocks that it meant only to trace.
+So a full node's first one or two replayed heights still wait, as its limits say.
+
+A rule that a process without openings fetches at once would pass the first test, but an engine opens its present slot before it fetches.

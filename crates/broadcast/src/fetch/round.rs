@@ -240,14 +240,15 @@ impl<'a> Round<'a> {
     fn block(&mut self, want: &Want) {
         let Want { block, trust, class, headers_from, .. } = *want;
         let is_due = self.has_come(self.timing.due_at(want));
-        let needs_tail = !is_due && self.timing.needs_tail(want);
-        if is_due || needs_tail || (trust.is_named() && self.env.awaits_opening(block.slot)) {
+        if is_due || (trust.is_named() && self.env.awaits_opening(block.slot)) {
             let with_shreds = is_due && want.with_shreds;
             let terms = Terms { trust, class, with_shreds, headers_from };
-            let exists = self.walk(Step::last_set_of(block), terms).is_some();
-            if exists && needs_tail {
-                self.ask_for_tail_in_turns(block.slot);
+            if self.walk(Step::last_set_of(block), terms).is_none() {
+                return;
             }
+        }
+        if !is_due && self.timing.needs_tail(want) {
+            self.ask_for_tail_in_turns(block.slot);
         }
     }
 

@@ -57,10 +57,11 @@ impl Timing<'_> {
         self.done_at(slot, began_by, want.named_at)
     }
 
-    /// Whether only the peers can tell if a named block was broadcast before this process started. They give its tail
-    /// once their own trees are silent.
+    /// Whether only the peers can tell if a block that the client asks for was broadcast before this process started.
+    /// They give its tail once their own trees are silent.
     pub(super) fn needs_tail(&self, want: &Want) -> bool {
-        want.trust.is_named()
+        want.trust == Trust::Asked
+            && want.with_shreds
             && !self.is_following
             && self.env.schedule().may_precede_process(want.block.slot)
             && self.assembly.fed_by_tree(want.block.slot) < self.env.started
