@@ -42,11 +42,6 @@ impl Offer {
         self.blocks.is_empty()
     }
 
-    /// Whether another copy holds this block.
-    pub fn has(&self, block: BlockRef) -> bool {
-        self.blocks.contains_key(&block) && !self.dropped.contains(&block)
-    }
-
     /// Notes a record of the frame at `frame` of an object.
     pub fn note(&mut self, object: ObjectId, frame: Position, record: &Record) {
         match *record {

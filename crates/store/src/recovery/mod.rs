@@ -6,6 +6,7 @@
 //! that they did. Until then, the head keeps a node from starting. Last, it [imports](import) the blocks of other copies.
 
 mod complete;
+mod evidence;
 mod import;
 mod lineage;
 mod merge;
@@ -268,7 +269,7 @@ impl Rebuild {
         }
         replay.add_salvage()?;
         let offer = replay.add_other_copies()?;
-        replay.repeat_prunes(offer.as_ref())?;
+        replay.forget_freed_forks()?;
         progress(segments.len(), segments.len());
         if adopts {
             (0..segments.end).try_for_each(|number| replay.check_object(number))?;

@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kestrel_protocol::Dropped;
 use kestrel_shred::BlockRef;
 
 use crate::archive::object::{Note, Object};
@@ -16,6 +15,7 @@ use crate::format::segment::{Position, Source, Tag};
 use crate::io::buffer::PAGE;
 use crate::read::reader::Reader;
 use crate::read::replay::{Frame, Frames, ReadAhead, cut_at_torn_epoch};
+use crate::recovery::evidence::Evidence;
 use crate::recovery::import::Offer;
 use crate::recovery::lineage::Objects;
 use crate::recovery::merge::Merger;
@@ -267,29 +267,26 @@ impl<'a> Replay<'a> {
         Ok(())
     }
 
-    /// Drops the losing forks whose bytes are gone from sound segments. A prune has freed those, and its record is lost.
-    pub fn repeat_prunes(&mut self, offer: Option<&Offer>) -> Result<()> {
-        let state = self.reader.shared.state.lock();
-        let (mut losers, mut suspects) = (BTreeSet::new(), Vec::new());
-        for Fork { link: link @ Link { info, frame }, extents, .. } in state.forks.values() {
-            let ends = state.ends[info.block.slot];
-            let has_lost =
-                ends.rules_out(*info) || info.parent.is_some_and(|it| losers.contains(&it));
-            let Some(root) = ends.root.filter(|_| has_lost) else { continue };
-            losers.insert(info.block);
-            let first = extents.iter().map(|it| it.start).min().unwrap_or(*frame);
-            if state.lost.range(first.segment..).next() > Some(&frame.segment) {
-                suspects.push((root.slot, *link, first));
-            }
-        }
-        drop(state);
-        let source = self.reader.with_archive().source;
-        for (root, link @ Link { info, .. }, first) in suspects {
-            if !offer.is_some_and(|it| it.has(info.block))
-                && source.read_at(first.segment, first.range(PAGE)).is_ok_and(|it| *it == [0; PAGE])
+    /// Forgets the forks that end in holes, in sound segments. A prune has freed those, and its record is lost.
+    /// They are not called losers, since damage can look the same, and a loser is never fetched again.
+    pub fn forget_freed_forks(&mut self) -> Result<()> {
+        let (state, source) = (&self.reader.shared.state, self.reader.with_archive().source);
+        let is_hole = |start: Position, len: usize| {
+            let bytes = source.read_at(start.segment, start.range(len));
+            bytes.is_ok_and(|it| it.len() == len && it.iter().all(|&byte| byte == 0))
+        };
+        let blocks = Vec::from_iter(state.lock().forks.keys().copied());
+        for block in blocks {
+            let Fork { link, extents, .. } = state.lock().forks[&block].clone();
+            // Its earlier segments may have moved before the prune.
+            let last = extents.last().map(|it| it.start.segment);
+            let mut in_last_segment = extents.iter().filter(|it| Some(it.start.segment) == last);
+            if extents.iter().all(|it| !state.lock().lost.contains(&it.start.segment))
+                && extents.last().is_some_and(|it| is_hole(it.start, PAGE))
+                && in_last_segment.all(|it| is_hole(it.start, it.len as usize))
                 && !self.is_readable(link)?
             {
-                self.merger.add(Record::Dropped(root, Dropped::Pruned(info.block)))?;
+                self.merger.add(Record::Torn(block))?;
             }
         }
         Ok(())
@@ -317,7 +314,7 @@ impl<'a> Replay<'a> {
     /// Adds what other copies of the folder have recorded in their segments. Returns their blocks, if there are any such copies.
     pub fn add_other_copies(&mut self) -> Result<Option<Offer>> {
         let Some(objects) = self.objects else { return Ok(None) };
-        let (mut notes, mut proven, mut offer) = (BTreeMap::new(), BTreeSet::new(), None::<Offer>);
+        let (mut evidence, mut offer) = (Evidence::default(), None::<Offer>);
         for &id in objects.listed.values().flatten() {
             let own = self
                 .plan
@@ -333,24 +330,15 @@ impl<'a> Replay<'a> {
                 frame.load_epochs(self.folder, &objects.open(id))?;
                 for record in frame.records {
                     offer.note(id, frame.at, &record);
-                    match record {
-                        Record::Entry(key, note) if key.table == Table::Notes => {
-                            _ = notes.insert(key, note)
-                        }
-                        Record::Entry(key, proof) if key.table == Table::Proofs => {
-                            proven.insert(key.slot);
-                            self.merger.add_entry((key, proof))?;
-                        }
-                        record => self.merger.add_foreign(record)?,
-                    }
+                    evidence.note(&record);
+                    self.merger.add_foreign(record)?;
                 }
             }
         }
         if let Some(offer) = offer.as_mut().filter(|it| !it.is_empty()) {
             self.parted_roots().iter().for_each(|&root| offer.note_root(root, false));
         }
-        notes.retain(|key, _| proven.contains(&key.slot));
-        notes.into_iter().try_for_each(|note| self.merger.add_entry(note))?;
+        evidence.into_entries().try_for_each(|entry| self.merger.add_entry(entry))?;
         Ok(offer)
     }
 }

@@ -3,13 +3,13 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use kestrel_protocol::{Dropped, Write};
+use kestrel_protocol::{Dropped, StoreReader, Write};
 use kestrel_shred::{Lane, Slot};
 use kestrel_store::{Error, Recovery};
 use kestrel_testkit::{FrailArchive, FrailDisk, Image};
 
 use super::{LIMIT, Rig, history};
-use crate::blocks::{Block, SET, apply, chain, epoch};
+use crate::blocks::{Block, SET, apply, chain, epoch, note, witness};
 use crate::folders::{DATA, Frail};
 
 /// The folder after it has lost every file but its identity and perhaps its segments, and has been recovered.
@@ -346,4 +346,41 @@ fn a_backup_still_opens_if_its_disk_has_no_room_for_the_rest_of_its_last_segment
         let image = disk.machine().image.clone();
         original.restart_on(image).assert_reads(&blocks[..1]);
     }
+}
+
+// Bug 1079.
+#[test]
+fn a_freed_fork_is_not_held_although_the_root_that_pruned_it_is_lost_too() {
+    let blocks = history();
+    let (mut rig, fork) = (Rig::holding(&blocks[..5]), Block::new(7, Some(&blocks[4]), SET));
+    [&fork]
+        .into_iter()
+        .chain(&blocks[5..])
+        .for_each(|it| apply(&mut rig.frail.store, &it.writes()));
+    apply(&mut rig.frail.store, &[Write::Drop(vec![Dropped::Pruned(fork.info.block)])]);
+    rig.settle();
+    let found = rig.restart_on(recover(&rig, &rig.archive, false).unwrap());
+    assert!(matches!(found.read(&fork), Err(Error::NotHeld(_))));
+    found.assert_reads(&blocks[..20]);
+}
+
+// Bug 1076.
+#[test]
+fn a_backup_that_was_started_gets_the_witnesses_for_which_no_rooted_block_stands() {
+    let (blocks, mut original) = (history(), Rig::holding(&[]));
+    let mut restored = original.restart();
+    let others = [3, 99].map(|slot| Block::new(slot, None, 100));
+    apply(
+        &mut original.frail.store,
+        &[witness(&others[0].sets[0]), witness(&others[1].sets[0]), note(99)],
+    );
+    for block in blocks.chunks(1) {
+        apply(&mut original.frail.store, &[witness(&block[0].sets[0])]);
+        original.root(block);
+    }
+    original.settle();
+    apply(&mut restored.frail.store, &[Write::Lead(Slot(77))]);
+    let mut found = recovered(&restored).reader;
+    assert_eq!([2, 3, 99].map(|slot| found.witnesses(Slot(slot)).len()), [0, 2, 1]);
+    assert!(found.noted_leader(Slot(99)) == original.reader.noted_leader(Slot(99)));
 }
