@@ -107,11 +107,13 @@ impl Merger {
         records.into_iter().try_for_each(|record| self.add(record))
     }
 
-    /// Adds an entry, unless the index has one with its key that says as much.
-    pub fn add_entry(&mut self, (key, value): Entry) -> Result<()> {
+    /// Adds an entry, unless the index has one with its key that says as much. Returns whether it did.
+    pub fn add_entry(&mut self, (key, value): Entry) -> Result<bool> {
         match self.reader.shared.entries(key..=key, Want::Last(1))?.pop() {
-            Some((_, held)) if key.table != Table::Evidence || held.len() >= value.len() => Ok(()),
-            _ => self.add(Record::Entry(key, value)),
+            Some((_, held)) if key.table != Table::Evidence || held.len() >= value.len() => {
+                Ok(false)
+            }
+            _ => self.add(Record::Entry(key, value)).map(|()| true),
         }
     }
 

@@ -267,7 +267,7 @@ impl Rebuild {
                 self.checkpoint(number + 1, replay.parted_roots(), &replay.plan.salvage.files)?;
             }
         }
-        replay.add_salvage()?;
+        let is_index_ahead = replay.add_salvage()?;
         let offer = replay.add_other_copies()?;
         replay.forget_freed_forks()?;
         progress(segments.len(), segments.len());
@@ -281,7 +281,7 @@ impl Rebuild {
         let lost = state.lock().lost.clone();
         let was_interrupted = self.stock.head.is_none_or(|head| head.is_recovering);
         let has_news = lost != known_losses || was_interrupted && !lost.is_empty();
-        if !(has_news || offer.is_some() || adopts) {
+        if !(has_news || is_index_ahead || offer.is_some() || adopts) {
             return Ok((segments.end, None));
         }
         // An object that no record names may be another copy's, and so lack this one's blocks.

@@ -246,25 +246,29 @@ impl<'a> Replay<'a> {
         Ok(())
     }
 
-    /// Adds the entries of the former index that the log has not given.
-    pub fn add_salvage(&mut self) -> Result<()> {
+    /// Adds the entries of the former index that the log has not given. Returns whether any is a root or evidence.
+    pub fn add_salvage(&mut self) -> Result<bool> {
         let lacking = self.merger.lacking_epochs();
         self.reader.shared.state.lock().lost.extend(lacking);
-        let mut rooted = BTreeMap::new();
+        let (mut rooted, mut has_news) = (BTreeMap::new(), false);
         for &file in &self.plan.salvage.files {
             for entry in salvage::entries(self.folder, file)? {
                 match salvage::link_of(&entry) {
                     Some(link) if self.is_to_be_rooted(link)? => {
                         _ = rooted.insert(link.info.block, link)
                     }
-                    None if self.is_wanted(entry.0) => self.merger.add_entry(entry)?,
+                    None if self.is_wanted(entry.0) => {
+                        let is_evidence = entry.0.table != Table::Segments;
+                        has_news |= self.merger.add_entry(entry)? && is_evidence;
+                    }
                     _ => {}
                 }
             }
         }
+        has_news |= !rooted.is_empty();
         self.merger.add_rooted(rooted.into_values().collect())?;
         self.merger.join_chains();
-        Ok(())
+        Ok(has_news)
     }
 
     /// Forgets the forks that end in holes, in sound segments. A prune has freed those, and its record is lost.
@@ -338,7 +342,7 @@ impl<'a> Replay<'a> {
         if let Some(offer) = offer.as_mut().filter(|it| !it.is_empty()) {
             self.parted_roots().iter().for_each(|&root| offer.note_root(root, false));
         }
-        evidence.into_entries().try_for_each(|entry| self.merger.add_entry(entry))?;
+        evidence.into_entries().try_for_each(|entry| self.merger.add_entry(entry).map(drop))?;
         Ok(offer)
     }
 }

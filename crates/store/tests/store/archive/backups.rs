@@ -311,3 +311,17 @@ fn a_damaged_fork_does_not_pass_for_a_pruned_one() {
 fn a_resumed_recovery_knows_that_a_segment_which_it_has_sealed_is_incomplete() {
     search(619..620);
 }
+
+// Bug 1136.
+#[test]
+fn the_log_is_told_what_only_a_later_index_knew() {
+    search(1022..1023);
+    search(1071..1072);
+}
+
+// Bug 1137.
+#[test]
+#[should_panic(expected = "lacks blocks")]
+fn a_recovery_makes_up_for_a_damaged_object_that_the_checkpoint_covers() {
+    search(1194..1195);
+}
