@@ -71,6 +71,11 @@ impl Broadcast {
         if first <= last {
             self.release_unopened(link, first..=last);
         }
+        self.release_evidence(link, slots);
+    }
+
+    /// Uses as evidence the shreds that have waited for the leaders of these `slots` to become known (E1).
+    pub fn release_evidence(&mut self, link: &mut Link, slots: RangeInclusive<Slot>) {
         for (from, shred) in self.evidence.early.release(slots) {
             self.handle_untaken(link, from, &shred);
         }

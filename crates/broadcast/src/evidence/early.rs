@@ -18,6 +18,35 @@ type Key = (Slot, [u8; SignedHeader::BYTES]);
 /// One shred of each such set.
 #[derive(Default)]
 pub struct Early {
+    latest: Table,
+    /// The older ones that end a block. Any two whole versions of a slot conflict in those.
+    ends: Table,
+}
+
+impl Early {
+    /// Keeps `shred`, unless its set has one.
+    pub fn keep(&mut self, from: ValidatorIndex, shred: &Shred) {
+        if let Some((from, oldest)) = self.latest.keep(from, shred)
+            && oldest.signed_header().last
+        {
+            self.ends.keep(from, &oldest);
+        }
+    }
+
+    /// Takes out the shreds of `slots`, each with its sender.
+    pub fn release(&mut self, slots: RangeInclusive<Slot>) -> Vec<(ValidatorIndex, Shred)> {
+        [self.ends.release(slots.clone()), self.latest.release(slots)].concat()
+    }
+
+    /// Drops what `peer` has sent.
+    pub fn forget_peer(&mut self, peer: ValidatorIndex) {
+        self.latest.forget_peer(peer);
+        self.ends.forget_peer(peer);
+    }
+}
+
+#[derive(Default)]
+struct Table {
     /// Each with its sender, and how many had come before it.
     shreds: BTreeMap<Key, (ValidatorIndex, u64, Shred)>,
     arrivals: u64,
@@ -26,13 +55,13 @@ pub struct Early {
     sizes: BTreeSet<(usize, ValidatorIndex)>,
 }
 
-impl Early {
-    /// Keeps `shred`, unless its set has one.
-    pub fn keep(&mut self, from: ValidatorIndex, shred: &Shred) {
+impl Table {
+    /// Returns the shred that has made room, with its sender.
+    fn keep(&mut self, from: ValidatorIndex, shred: &Shred) -> Option<(ValidatorIndex, Shred)> {
         let (header, arrival) = (shred.signed_header(), self.arrivals);
         let key = (header.slot, header.to_signed_bytes());
         if self.shreds.contains_key(&key) {
-            return;
+            return None;
         }
         self.shreds.insert(key, (from, arrival, shred.clone()));
         self.arrivals += 1;
@@ -41,12 +70,12 @@ impl Early {
             && let Some(&(_, heaviest)) = self.sizes.last()
             && let Some((_, oldest)) = self.change_keys(heaviest, BTreeMap::pop_first)
         {
-            self.shreds.remove(&oldest);
+            return self.shreds.remove(&oldest).map(|(from, _, shred)| (from, shred));
         }
+        None
     }
 
-    /// Takes out the shreds of `slots`, each with its sender.
-    pub fn release(&mut self, slots: RangeInclusive<Slot>) -> Vec<(ValidatorIndex, Shred)> {
+    fn release(&mut self, slots: RangeInclusive<Slot>) -> Vec<(ValidatorIndex, Shred)> {
         let keys = (*slots.start(), [0; SignedHeader::BYTES])
             ..=(*slots.end(), [u8::MAX; SignedHeader::BYTES]);
         let released = Vec::from_iter(self.shreds.extract_if(keys, |_, _| true));
@@ -56,8 +85,7 @@ impl Early {
         released.into_iter().map(|(_, (from, _, shred))| (from, shred)).collect()
     }
 
-    /// Drops what `peer` has sent.
-    pub fn forget_peer(&mut self, peer: ValidatorIndex) {
+    fn forget_peer(&mut self, peer: ValidatorIndex) {
         for key in self.change_keys(peer, std::mem::take).into_values() {
             self.shreds.remove(&key);
         }

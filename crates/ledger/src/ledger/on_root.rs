@@ -165,9 +165,10 @@ impl Ledger {
         }
         self.finality.write_next(&mut self.out, &self.forks);
         self.follow_roots(link, broadcast);
-        paths
-            .iter()
-            .for_each(|block| self.judge_versions(link, broadcast, block.slot..=block.slot));
+        for &BlockRef { slot, .. } in paths {
+            self.judge_versions(link, broadcast, slot..=slot);
+            broadcast.release_evidence(link, slot..=slot);
+        }
         let latest = paths.iter().max().expect("a root was written");
         broadcast.note_reached(link, latest.slot);
         self.update_readiness(link);

@@ -213,9 +213,8 @@ fn two_versions_that_outrun_the_opening_under_another_leader_leave_no_proof() {
     assert_eq!(proofs(&mut net, 3), [None, None, None]);
 }
 
-// Bug 931.
-#[test]
-fn large_blocks_that_outrun_their_openings_keep_out_no_version_of_a_later_slot() {
+/// A node whose engine has stalled is sent large blocks up to slot `end`, and among them two versions of slot 20.
+fn stall_until(end: u64) -> (Net, [Vec<CodedSet>; 2]) {
     let (schedule, leaders) = (ScheduleKind::Consensus, Vec::new());
     let mut file = ValidatorFile { schedule, leaders, max_block_bytes: 200_000, ..file([1; 4]) };
     file.protocol.coding = CodingRule::new(2, 2).unwrap();
@@ -229,9 +228,45 @@ fn large_blocks_that_outrun_their_openings_keep_out_no_version_of_a_later_slot()
     send_blocks(&mut net, 1..10);
     let versions = versions(&net, 20, [3, 3], 2);
     versions.iter().flatten().for_each(|set| send(&mut net, 1, Route::LATER_WAVE, set));
-    send_blocks(&mut net, 21..60);
+    send_blocks(&mut net, 21..end);
+    (net, versions)
+}
+
+// Bug 931.
+#[test]
+fn large_blocks_that_outrun_their_openings_keep_out_no_version_of_a_later_slot() {
+    for end in [60, 300] {
+        let (mut net, versions) = stall_until(end);
+        open_at(&mut net, 1, 20, HOSTILE);
+        net.run(5000);
+        assert!(is_proved(&mut net, &versions), "after {end} slots");
+    }
+}
+
+// Bug 931.
+#[test]
+#[should_panic(expected = "is_proved")]
+fn a_restart_during_a_long_stall_forgets_no_version() {
+    let (mut net, versions) = stall_until(60);
+    net.run(2000);
+    net.restart(1, net.nodes[1].disk.clone());
     open_at(&mut net, 1, 20, HOSTILE);
     net.run(5000);
+    assert!(is_proved(&mut net, &versions));
+}
+
+// Bug 931.
+#[test]
+fn a_version_that_has_waited_is_compared_if_its_slot_is_rooted_without_an_opening() {
+    let (mut net, versions) = stall_until(120);
+    open_at(&mut net, 2, 20, HOSTILE);
+    net.nodes[1].linked = false;
+    versions[0].iter().for_each(|set| send(&mut net, 2, Route::LATER_WAVE, set));
+    net.run(20_000);
+    net.nodes[1].linked = true;
+    net.set_root(1, versions[0][2].header().block().unwrap());
+    net.run(20_000);
+    assert!(net.nodes[1].disk.recovered().root().is_some());
     assert!(is_proved(&mut net, &versions));
 }
 
