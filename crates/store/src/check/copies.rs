@@ -16,7 +16,7 @@ use crate::format::record::Record;
 use crate::format::segment::Position;
 use crate::io::buffer::{self, Buffer, PAGE};
 use crate::io::disk::Access;
-use crate::read::replay::Replayed;
+use crate::read::reader::Reader;
 use crate::read::shared::Shared;
 
 /// How many pages of a file, or frames of a segment, one step checks.
@@ -153,8 +153,7 @@ impl Round {
         let pages = Vec::from_iter(epoch.copies());
         let flaw = compare(shared, name, &pages, Access::Read).err()?;
         // The epoch may have been freed meanwhile, and by another process if the folder is not locked.
-        let latest =
-            shared.is_unlocked.get().and_then(|()| Replayed::read(shared.folder.clone()).ok());
+        let latest = shared.is_unlocked.get().and_then(|()| Reader::unlocked(&shared.folder).ok());
         if !keeps(latest.as_ref().map_or(shared, |it| &it.shared), epoch) {
             return None;
         }

@@ -84,7 +84,7 @@ impl Reader {
         Ok(if self.source.reaches_archive() { reader.with_archive() } else { reader })
     }
 
-    fn unlocked(folder: &Folder) -> Result<Self> {
+    pub(crate) fn unlocked(folder: &Folder) -> Result<Self> {
         let mut errors = Vec::new();
         let shared = loop {
             match Replayed::read(folder.clone()) {

@@ -3,11 +3,13 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use kestrel_protocol::Write;
+use kestrel_shred::Slot;
 use kestrel_store::{Error, Flaw, Reader, Recovery};
 use kestrel_testkit::{FrailDisk, flipped};
 
 use super::{Rig, history};
-use crate::blocks::{Block, SET, apply, prune};
+use crate::blocks::{Block, SET, apply, epoch, prune};
 use crate::folders::DATA;
 use crate::recovery::without_caches;
 
@@ -107,4 +109,19 @@ fn damage_is_found_although_the_node_goes_on_during_the_check() {
         matches!(flaws[..], [Flaw::Unreadable(Error::Damaged(it))] if it == damaged),
         "{flaws:?}"
     );
+}
+
+// Bug 1054.
+#[test]
+fn an_epoch_that_is_forgotten_during_the_check_is_no_flaw_although_one_look_at_the_folder_fails() {
+    let mut rig = Rig::holding(&[]);
+    apply(&mut rig.frail.store, &[Write::Epoch(epoch(1))]);
+    let outsider = rig.outsider();
+    apply(&mut rig.frail.store, &[Write::ForgetEpochs(Slot(2))]);
+    for nth in 0..60 {
+        let failing = rig.frail.disk.machine().reads + nth;
+        rig.frail.disk.machine().failing_reads = failing..failing + 4;
+        let flaws = outsider.verify(&|_| None).flaws;
+        assert!(!matches!(flaws[..], [Flaw::LostRecords(_)]), "{nth}: {flaws:?}");
+    }
 }
