@@ -31,5 +31,7 @@ Its disks also drew the names of files without the seed, so a seed could pass or
 ## What failed
 
 - The first fixes brought three new bugs (956 to 958), and missed three ways to the old ones (950, 952 and 955). The search has no files that come back, and does not compare notes.
-- Seeds beyond CI's found bugs 1130 to 1132 and 1135. CI now runs those seeds too.
-- A recovery that knows of no loss does not read the objects that its checkpoint covers. So if the later of two copies of a block is damaged there, a folder with only its identity gets the earlier one, and a whole folder needs `archive adopt` for that.
+- The seeds 0 to 2,000 found bugs 1130 to 1132, 1135 and 1136, and CI now runs seeds for each. Four still fail, and the checks do not excuse them. None removes a block.
+  - 1194 and, probably, 1862: [bug 1137](bugs/1137-recover-trusts-covered-objects.md).
+  - 1003: Every record of a late joiner's first block is lost, so its later blocks stay forks. The search does not store the client's start, by which a node's would be rooted.
+  - 1261: A gap parts a chain in two. With more input the later part is the rooted one, and a chain cannot have both.

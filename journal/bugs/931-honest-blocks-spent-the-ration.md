@@ -11,12 +11,18 @@ Sets of unopened slots may leave only 256 witnesses for each signer. The others 
 ## Fix
 
 One shred of each set also waits among those that came before their epoch, and is evidence at the opening.
-That covers 4,096 sets, or 66 full blocks. A longer stall, a restart, or a slot that is never opened still loses the sets beyond the ration, since a stalled node cannot tell them from made-up ones.
+That covers 4,096 sets, or 66 full blocks. The last sets of 4,096 older blocks wait too, since any two whole versions conflict in those. A root releases them as an opening does.
+
+## What is left
+
+A still longer stall, or a restart, loses the sets beyond the ration. A stalled node cannot tell them from made-up ones, of which a key can sign without end, so no bounded disk can keep them all.
+Writing those that wait would help across a restart, but the index keeps a witness for ever, so it would only be a larger ration.
 
 ## Tests
 
-`large_blocks_that_outrun_their_openings_keep_out_no_version_of_a_later_slot`.
+`large_blocks_that_outrun_their_openings_keep_out_no_version_of_a_later_slot` failed at 300 slots without the older ends, and `a_version_that_has_waited_is_compared_if_its_slot_is_rooted_without_an_opening` failed before both changes.
+`a_restart_during_a_long_stall_forgets_no_version` is expected to fail.
 
 ## Cost
 
-A look-up for each whole shred that outruns its opening.
+A look-up for each whole shred that outruns its opening, and up to 8 MB for each table of older ends, of which a node has two.
