@@ -129,6 +129,7 @@ def make_spare(node):
 
 
 def take_over(stage, node, old=None):
+    wait_for(lambda: not node.status().signer_down, "the signer to connect")
     command = [KESTREL, "take-over", "--config", node.folder / "node.toml"]
     command += ["--from", old.folder / "node.toml"] if old else []
     since = time.time()

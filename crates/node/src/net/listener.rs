@@ -45,8 +45,6 @@ pub(crate) struct Listener {
     serves: Option<SocketAddr>,
     /// When to try again, while the listed port cannot be opened.
     retry_at: Option<Instant>,
-    /// Whether this process has had a port that a running epoch lists for it.
-    has_had_port: bool,
     options: SocketOptions,
     address: watch::Sender<SocketAddr>,
 }
@@ -55,15 +53,7 @@ impl Listener {
     pub(crate) fn bind(address: SocketAddr, options: SocketOptions) -> io::Result<Self> {
         let socket = Arc::new(options.bind(address)?);
         let address = watch::Sender::new(socket.address());
-        Ok(Self {
-            socket,
-            former: None,
-            serves: None,
-            retry_at: None,
-            has_had_port: false,
-            options,
-            address,
-        })
+        Ok(Self { socket, former: None, serves: None, retry_at: None, options, address })
     }
 
     /// Where the node listens, for other threads to look at.
@@ -76,9 +66,9 @@ impl Listener {
         self.former.as_ref().map(|(socket, _)| socket.clone())
     }
 
-    /// Whether the listed port is taken, and has never been this process's, so that another copy of the node may have it.
+    /// Whether the listed port is taken, so that another copy of the node may have it.
     pub(crate) fn may_be_a_copy(&self) -> bool {
-        self.retry_at.is_some() && !self.has_had_port
+        self.retry_at.is_some()
     }
 
     /// Moves to the node's listed port, if that has changed. Returns whether there is a new socket.
@@ -87,8 +77,6 @@ impl Listener {
         let Some(me) = protocol.me().filter(|_| self.options.follows_epochs) else { return false };
         let cluster = protocol.cluster();
         let listed = Some(cluster.listed_address(me, now + OPEN_AHEAD));
-        let has_epoch = protocol.env.schedule().running(now).is_some_and(|it| cluster.governs(it));
-        self.has_had_port |= has_epoch && listed == self.serves;
         if listed == self.serves || self.retry_at.is_some_and(|at| Instant::now() < at) {
             return false;
         }
