@@ -13,7 +13,7 @@ use crate::error::Result;
 use crate::format::entry::{Entry, Table};
 use crate::format::epoch::StoredEpoch;
 use crate::format::record::{Ends, Fork, Link, Record};
-use crate::format::segment::Position;
+use crate::format::segment::{Extent, Position};
 use crate::read::lookup::Want;
 use crate::read::reader::Reader;
 use crate::state::State;
@@ -24,8 +24,8 @@ pub struct Merger {
     parted: BTreeSet<BlockRef>,
     /// The latest of them that is held, in each lane.
     stranded: BTreeMap<Lane, Stranded>,
-    /// The segment of each epoch whose pages are gone. It is lost unless it is replaced or forgotten later.
-    absent_epochs: BTreeMap<Slot, u32>,
+    /// The pages of each epoch that is gone from them. It is lost unless it is replaced or forgotten later.
+    absent_epochs: BTreeMap<Slot, Extent>,
 }
 
 /// The two ends of a row of forks. A walk steps from one to the other, so that no root costs the whole row.
@@ -46,8 +46,8 @@ impl Merger {
         &self.parted
     }
 
-    /// The segments that lack an epoch which is still needed.
-    pub fn lacking_epochs(&self) -> Vec<u32> {
+    /// The pages that lack an epoch which is still needed.
+    pub fn lacking_epochs(&self) -> Vec<Extent> {
         self.absent_epochs.range(self.reader.epochs_kept_from()..).map(|(_, &it)| it).collect()
     }
 
@@ -155,7 +155,7 @@ impl Merger {
 
     fn epoch(&mut self, state: &mut State, frame: Position, epoch: StoredEpoch) {
         if epoch.spec.is_none() {
-            self.absent_epochs.insert(epoch.first_slot, frame.segment);
+            self.absent_epochs.insert(epoch.first_slot, epoch.pages);
             return;
         }
         let is_repeated = epoch.pages.len == 0;

@@ -11,7 +11,7 @@ use crate::format::entry::{Key, Table};
 use crate::format::folder::{Folder, SEGMENTS};
 use crate::format::frame::Cursor;
 use crate::format::record::{Archived, Fork, Link, Record};
-use crate::format::segment::{Position, Source, Tag};
+use crate::format::segment::{Extent, Position, Source, Tag};
 use crate::io::buffer::PAGE;
 use crate::read::reader::Reader;
 use crate::read::replay::{Frame, Frames, ReadAhead, cut_at_torn_epoch};
@@ -248,8 +248,13 @@ impl<'a> Replay<'a> {
 
     /// Adds the entries of the former index that the log has not given. Returns whether any is a root or evidence.
     pub fn add_salvage(&mut self) -> Result<bool> {
-        let lacking = self.merger.lacking_epochs();
-        self.reader.shared.state.lock().lost.extend(lacking);
+        let last_lost = self.reader.shared.state.lock().lost.last().copied();
+        for Extent { start, len } in self.merger.lacking_epochs() {
+            // A record that is lost may have replaced or forgotten the epoch.
+            if last_lost < Some(start.segment) || !self.is_hole(start, len as usize) {
+                self.reader.shared.state.lock().lost.insert(start.segment);
+            }
+        }
         let (mut rooted, mut has_news) = (BTreeMap::new(), false);
         for &file in &self.plan.salvage.files {
             for entry in salvage::entries(self.folder, file)? {
@@ -274,11 +279,7 @@ impl<'a> Replay<'a> {
     /// Forgets the forks that end in holes, in sound segments. A prune has freed those, and its record is lost.
     /// They are not called losers, since damage can look the same, and a loser is never fetched again.
     pub fn forget_freed_forks(&mut self) -> Result<()> {
-        let (state, source) = (&self.reader.shared.state, self.reader.with_archive().source);
-        let is_hole = |start: Position, len: usize| {
-            let bytes = source.read_at(start.segment, start.range(len));
-            bytes.is_ok_and(|it| it.len() == len && it.iter().all(|&byte| byte == 0))
-        };
+        let state = &self.reader.shared.state;
         let blocks = Vec::from_iter(state.lock().forks.keys().copied());
         for block in blocks {
             let Fork { link, extents, .. } = state.lock().forks[&block].clone();
@@ -286,14 +287,19 @@ impl<'a> Replay<'a> {
             let last = extents.last().map(|it| it.start.segment);
             let mut in_last_segment = extents.iter().filter(|it| Some(it.start.segment) == last);
             if extents.iter().all(|it| !state.lock().lost.contains(&it.start.segment))
-                && extents.last().is_some_and(|it| is_hole(it.start, PAGE))
-                && in_last_segment.all(|it| is_hole(it.start, it.len as usize))
+                && extents.last().is_some_and(|it| self.is_hole(it.start, PAGE))
+                && in_last_segment.all(|it| self.is_hole(it.start, it.len as usize))
                 && !self.is_readable(link)?
             {
                 self.merger.add(Record::Torn(block))?;
             }
         }
         Ok(())
+    }
+
+    fn is_hole(&self, start: Position, len: usize) -> bool {
+        let bytes = self.reader.with_archive().source.read_at(start.segment, start.range(len));
+        bytes.is_ok_and(|it| it.len() == len && it.iter().all(|&byte| byte == 0))
     }
 
     /// In a copy of a running node the index may be ahead of the log. The node gets those blocks by catching up.

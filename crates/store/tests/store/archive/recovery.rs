@@ -384,3 +384,18 @@ fn a_backup_that_was_started_gets_the_witnesses_for_which_no_rooted_block_stands
     assert_eq!([2, 3, 99].map(|slot| found.witnesses(Slot(slot)).len()), [0, 2, 1]);
     assert!(found.noted_leader(Slot(99)) == original.reader.noted_leader(Slot(99)));
 }
+
+// Bug 1138.
+#[test]
+fn a_freed_epoch_does_not_make_its_segment_incomplete_if_the_record_of_that_is_lost() {
+    let (blocks, mut rig) = (history(), Rig::holding(&[]));
+    apply(&mut rig.frail.store, &[Write::Epoch(epoch(1))]);
+    rig.root(&blocks);
+    apply(&mut rig.frail.store, &[Write::ForgetEpochs(Slot(2))]);
+    rig.settle();
+    let disk = FrailDisk::new(recover(&rig, &rig.archive, false).unwrap());
+    let mut recovery = Recovery::open(Arc::new(disk), DATA.as_ref()).unwrap();
+    recovery.set_archive(Arc::new(rig.archive.clone())).unwrap();
+    let incomplete = recovery.run(|_, _| ()).unwrap().incomplete;
+    assert!(incomplete.len() == 1 && !incomplete[0].ends_with("0000000000"), "{incomplete:?}");
+}
