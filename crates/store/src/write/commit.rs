@@ -90,13 +90,18 @@ impl Log {
         let [whole, least] = [Rank::Ordinary, rank].map(|it| self.left_by(it, records));
         // The reserve is drawn on only once the disk has no more to give.
         let mut allocated = self.appender.allocate(end + whole);
+        if allocated.is_ok() {
+            self.reserve.left_by_lost_loan = 0;
+        }
         if allocated.is_err() && least < whole {
             allocated = self.appender.allocate(end + least);
         }
         // An upkeep that is of no use, or that another program has taken a part of, must not hold up a prune.
         if allocated.is_err()
             && rank == Rank::Freeing
-            && (self.limit.is_none() || self.appender.room() < self.upkeep(0))
+            && (self.limit.is_none()
+                || self.appender.room() <= self.reserve.left_by_lost_loan
+                || self.appender.room() < self.upkeep(0))
         {
             allocated = self.appender.allocate(end + FOR_ARCHIVING);
         }
@@ -214,14 +219,16 @@ impl Log {
         }
     }
 
-    /// Gives all of the reserve but the archiver's part back to the file system during `work`, which is told how much that is.
+    /// Gives most of the reserve back to the file system during `work`, which is told how much that is.
     fn lend_reserve<T>(&mut self, work: impl FnOnce(&mut Self, u64) -> Result<T>) -> Result<T> {
         _ = self.make_room(Rank::Archiving, 0, 0);
         let (end, room) = (self.appender.end_with(0, 0), self.appender.room());
-        let shrunk = self.appender.shrink_to(end + FOR_ARCHIVING);
-        let result = shrunk.and_then(|()| work(self, room.saturating_sub(FOR_ARCHIVING)));
+        let kept = self.reserve.never_lent(&self.shared.state.lock());
+        let shrunk = self.appender.shrink_to(end + kept);
+        let result = shrunk.and_then(|()| work(self, room.saturating_sub(kept)));
         // What the work has taken comes back with the move that follows.
         self.appender.allocate_towards(end + room);
+        self.reserve.left_by_lost_loan = if self.appender.room() <= kept { kept } else { 0 };
         self.appender.close();
         result
     }

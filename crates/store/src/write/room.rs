@@ -36,6 +36,9 @@ pub const FOR_ARCHIVING: u64 = FREEING_COMMITS / 2 * SMALL_COMMIT;
 const FILE_SYSTEM_SHARE: u64 = 256;
 const FILE_SYSTEM_BYTES: u64 = 4 << 20;
 
+/// The part of the reserve that is never lent is at most this share of the disk. A small disk needs the rest to merge its runs.
+const NEVER_LENT_SHARE: u64 = 1024;
+
 /// How much of the reserve a write may take.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Rank {
@@ -58,6 +61,8 @@ pub struct Reserve {
     most_fork_bytes: u64,
     /// The size of the whole disk, or 0 if that is not known.
     pub disk_bytes: u64,
+    /// The room that was left when nothing came back of a loan to the file system. None of it is upkeep.
+    pub left_by_lost_loan: u64,
 }
 
 impl Reserve {
@@ -78,12 +83,17 @@ impl Reserve {
             + (self.disk_bytes / FILE_SYSTEM_SHARE).min(FILE_SYSTEM_BYTES)
     }
 
+    /// The part that no seal or checkpoint gets, since another program may take whatever the file system is given back.
+    pub fn never_lent(&self, state: &State) -> u64 {
+        let most = if self.disk_bytes == 0 { u64::MAX } else { self.disk_bytes / NEVER_LENT_SHARE };
+        let wanted = FOR_ARCHIVING + for_forks(state.forks.len() as u64);
+        wanted.min(most).max(FOR_ARCHIVING).next_multiple_of(PAGE as u64)
+    }
+
     /// The bytes that a write of this rank must leave, besides the upkeep.
     pub fn left_by(&mut self, rank: Rank, state: &State) -> u64 {
         self.expect(0, state);
-        let forks = state.forks.len() as u64;
-        let commits = FREEING_COMMITS + forks.min(FORKS_ONE_BY_ONE);
-        let for_freeing = commits * SMALL_COMMIT + forks * FORK_RECORDS;
+        let for_freeing = FREEING_COMMITS * SMALL_COMMIT + for_forks(state.forks.len() as u64);
         let for_blocks = self.most_fork_bytes.min(3 * self.largest_block) / 8 * 9
             + FREEING_COMMITS * SMALL_COMMIT;
         match rank {
@@ -94,4 +104,9 @@ impl Reserve {
             Rank::Ordinary => for_freeing + for_blocks + WORKING_COMMITS * SMALL_COMMIT,
         }
     }
+}
+
+/// What it takes to root or prune so many forks.
+fn for_forks(forks: u64) -> u64 {
+    forks.min(FORKS_ONE_BY_ONE) * SMALL_COMMIT + forks * FORK_RECORDS
 }

@@ -96,7 +96,6 @@ fn no_short_segment_is_sealed_once_the_disk_has_ample_space_again() {
 
 // Bug 1001.
 #[test]
-#[should_panic(expected = "StorageFull")]
 fn a_program_that_takes_all_free_space_gets_no_more_of_the_reserve_than_the_upkeep() {
     let (blocks, mut rig) =
         (chain(0..12, None, SET), start(Frail::new(), &FrailArchive::new(1), 30_000_000));
