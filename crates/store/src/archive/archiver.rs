@@ -240,14 +240,22 @@ impl Archiver {
         let earlier = self.reader.shared.object(segment)?;
         let suspects = earlier.as_ref().map_or(&[][..], |object| &object.suspects);
         let (packed, bytes) = pack(&self.reader, segment, suspects)?;
+        // In a restored backup, the earlier object may have holes where the original had pruned a fork that is held here.
+        let is_better = packed.object.is_sound
+            && earlier.as_ref().is_some_and(|it| *it != packed.object && self.has_fork_in(segment));
         match earlier {
             Some(object) if object == packed.object && was_kept && !object.is_sound => Ok(packed),
             // The file may have been damaged since it was stored.
-            Some(object) if object.is_sound && visit.holds(object.id)? => {
+            Some(object) if object.is_sound && !is_better && visit.holds(object.id)? => {
                 Ok(Packed { object, damaged: <_>::default(), ..packed })
             }
             _ => visit.store(&packed.object, bytes).map(|()| packed),
         }
+    }
+
+    fn has_fork_in(&self, segment: u32) -> bool {
+        let state = self.reader.shared.state.lock();
+        state.forks.values().flat_map(|it| &it.extents).any(|it| it.start.segment == segment)
     }
 
     /// The records that the log lacks of these objects. They are returned only if the archive is still the right one.

@@ -399,3 +399,24 @@ fn a_freed_epoch_does_not_make_its_segment_incomplete_if_the_record_of_that_is_l
     let incomplete = recovery.run(|_, _| ()).unwrap().incomplete;
     assert!(incomplete.len() == 1 && !incomplete[0].ends_with("0000000000"), "{incomplete:?}");
 }
+
+// Bug 1139.
+#[test]
+fn a_fork_that_only_the_backup_has_whole_stays_readable_when_its_segment_moves_again() {
+    let blocks = history();
+    let (mut rig, fork) = (Rig::holding(&blocks[..5]), Block::new(99, Some(&blocks[4]), SET));
+    apply(&mut rig.frail.store, &fork.writes());
+    let backup = rig.restart();
+    rig.root(&blocks[5..10]);
+    let prune = Write::Drop(vec![Dropped::Pruned(fork.info.block)]);
+    apply(&mut rig.frail.store, &[blocks[10].writes(), vec![prune]].concat());
+    for later in blocks[10..].chunks(5) {
+        rig.root(later);
+        rig.settle();
+    }
+    lose_object_of(&rig, &blocks[10]);
+    let found = recovered(&backup);
+    found.read(&fork).unwrap();
+    found.settle();
+    found.read(&fork).unwrap();
+}
