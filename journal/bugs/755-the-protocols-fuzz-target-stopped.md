@@ -10,9 +10,15 @@ For the second, the judge forbade voiding any block that its slot's leader had s
 
 ## Fix
 
-Bug 320 is open, and still stops the target. The judge now allows a leader's block to be voided only if its sets add up to more than the cluster's limit.
+Bug 320 is fixed. The judge now allows a leader's block to be voided only if its sets add up to more than the cluster's limit.
 
 ## Tests
 
-With the patch for bug 320, 81,012 random mutations of the kept inputs, without coverage feedback, gave seven failures, all with that message. All seven pass now, and one is kept as `long-block-voided-by-a-late-epoch`.
-`just fuzz` itself was not run again. The three earlier changes to the judge stand.
+With the fix of bug 320, 81,012 random mutations of the kept inputs, without coverage feedback, gave seven failures, all with that message. All seven pass now, and one is kept as `long-block-voided-by-a-late-epoch`.
+The three earlier changes to the judge stand.
+
+## A third stop
+
+With coverage feedback, the target next stopped after 4,000 inputs with "I2: a forgery". A member with stake had signed two versions of a slot beyond the node's epochs, and the node sent a shred of one as evidence.
+E2 allows such a proof, since no leader is known, but the judge went by who would have led. It now accepts evidence of such a slot, if the signature is true, the signer is not the node, and that signer did sign a conflicting header.
+The input is kept as `evidence-of-a-slot-without-an-epoch`.

@@ -173,7 +173,13 @@ impl Judge {
             }
             Body::Message(bytes) => return self.sent_message(now, *to, bytes),
         };
-        self.check_header(&header);
+        if route == Route::Evidence && header.slot > self.epochs_end && self.is_equivocal(&header) {
+            // No leader is known, so the node takes a proof against whoever signed it (E2).
+            assert!(header.verify_from(ID, &header.signer).is_ok(), "E2: a false signature");
+            assert_ne!(header.signer, KEYS[0].public(), "E2: evidence against an honest leader");
+        } else {
+            self.check_header(&header);
+        }
         assert!(
             leads(header.slot) || !matches!(route, Route::Head(_)),
             "only a leader names heads"
@@ -197,6 +203,12 @@ impl Judge {
             }
             None => {}
         }
+    }
+
+    /// Whether the signer of `header` has also signed one that conflicts with it.
+    fn is_equivocal(&self, header: &SignedHeader) -> bool {
+        let mut all = self.sets.iter().map(|set| set.header());
+        all.any(|other| other.signer == header.signer && other.conflict(header).is_some())
     }
 
     /// The header of the set that a bare shred names. This asserts that the payload is that set's.
