@@ -39,3 +39,5 @@ With a share of 40 MB the heap's highest peak was still 81 MB. A leader's blocks
 The check of the promises at `8100249` saw 175 MB in one of two runs, at a node that served a peer. Its nodes waited for a core 5.7 times as long as they ran.
 
 Without later waves the heap's peak is 70 MB. The test then passed, but only because it still counted 32 MiB of downloads, where a node keeps 48. It now counts those, and the sum is 176 MB.
+
+The budget of [bug 561](561-a-transport-took-more-memory-than-its-guide-allowed.md) covers only transports. There was no time to give a full node one that includes its downloads.

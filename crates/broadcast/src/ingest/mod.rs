@@ -192,6 +192,11 @@ impl Ingest {
         if self.park(env, awaited, from, packet) { Ok(None) } else { Err(DropReason::OverBudget) }
     }
 
+    /// Whether any present member has ever been found to garble shreds.
+    pub(crate) fn has_known_garblers(&self) -> bool {
+        self.vetting.has_convicted()
+    }
+
     /// Whether any relay has lately been found to garble shreds.
     pub(crate) fn knows_garblers(&self) -> bool {
         self.vetting.has_bans()

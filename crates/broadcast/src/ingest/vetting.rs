@@ -13,7 +13,7 @@ use kestrel_link::io::outcome::DropReason;
 use kestrel_link::time::{Time, ms};
 use kestrel_link::wire::packet::UnhashedBarePacket;
 use kestrel_link::wire::relay_map::RelayMapId;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::relay::maps::RelayMaps;
 
@@ -36,6 +36,8 @@ pub(crate) struct Vetting {
     eager_until: Time,
     /// Until when each is banned. Only authenticated members get here, which bounds the map.
     garblers: FxHashMap<ValidatorIndex, Time>,
+    /// The members that have ever been banned.
+    convicted: FxHashSet<ValidatorIndex>,
 }
 
 impl Vetting {
@@ -51,6 +53,7 @@ impl Vetting {
 
     /// Notes relays whose MAC was on a payload that the leader had not signed.
     pub(crate) fn ban(&mut self, now: Time, garblers: Vec<ValidatorIndex>) {
+        self.convicted.extend(&garblers);
         self.garblers.extend(garblers.into_iter().map(|garbler| (garbler, now + GARBLER_BAN)));
     }
 
@@ -60,12 +63,17 @@ impl Vetting {
         !self.garblers.is_empty()
     }
 
+    pub(crate) fn has_convicted(&self) -> bool {
+        !self.convicted.is_empty()
+    }
+
     pub(crate) fn is_banned(&self, sender: ValidatorIndex) -> bool {
         self.garblers.contains_key(&sender)
     }
 
     pub(crate) fn forget_peer(&mut self, peer: ValidatorIndex) {
         self.garblers.remove(&peer);
+        self.convicted.remove(&peer);
     }
 
     /// Lifts the bans that have run out.

@@ -51,7 +51,10 @@ impl Stripes {
         let current = self.current(env);
         let Some(&first) = current.first() else { return };
         // Where heads serve everyone, any member may send any bare shred, and so garble most of a set.
-        if std::mem::replace(&mut self.only_whole, ingest.knows_garblers()) != self.only_whole {
+        // A forger would do that again whenever the node went back to bare shreds.
+        let only_whole = ingest.knows_garblers()
+            || (self.parts[first].layout.is_direct() && ingest.has_known_garblers());
+        if std::mem::replace(&mut self.only_whole, only_whole) != self.only_whole {
             let Part { layout, feeders, .. } = &self.parts[first];
             let heads = layout.everyone().iter().copied().filter(|_| layout.is_direct());
             feeders.chosen().chain(heads).for_each(|it| self.watch.look_at(it));

@@ -201,7 +201,6 @@ fn members_that_take_turns_at_forging_every_bare_shred_spoil_only_one_first_wave
 
 // Bug 731.
 #[test]
-#[should_panic(expected = "a first wave is spoiled again")]
 fn forgers_cannot_spoil_another_first_wave_in_every_minute() {
     assert_eq!(spoiled_by_forgers([0, 5, 150])[1..], [false; 2], "a first wave is spoiled again");
 }
