@@ -20,6 +20,7 @@ Admitting only what fits the burst lowered the test's figure from 378 to 270 kB,
 ## Tests
 
 `a_leader_that_gives_every_head_one_stripe_cannot_exceed_its_carriers_burst` fails without the gate. It has 40 members on 20 Mbit/s, where a head has the same share of a link as among 2,000 on 1 Gbit/s.
+At first it still failed with `NET_SEED` 1 to 4, at up to 200 kB: the gate released the next burst in the period's last instant, and no longer does.
 The gate's own tests cover neighbouring stripes, laps and several leaders.
 
 ## Cost

@@ -6,6 +6,7 @@
 //! A carrier's seats are of neighbouring stripes. So the gate counts the bytes in each run of so many stripes.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use kestrel_link::time::Time;
 use kestrel_link::wire::stripes::STRIPES;
@@ -17,6 +18,9 @@ use crate::relay::run::LONGEST_WAIT;
 /// A leader's first packet passes up to this many shares, so that one leader cannot hold up the others. The heads'
 /// shares add up to half a link.
 const SHARES_FOR_FIRST_PACKETS: usize = 2;
+
+/// A period includes both its ends, so that it never holds the beginnings of two bursts.
+const COUNTED_FOR: Duration = HEAD_BURST.saturating_add(Duration::from_nanos(1));
 
 /// What one shred asks of the gate.
 #[derive(Clone, Copy)]
@@ -62,7 +66,7 @@ impl<T> Default for Gate<T> {
 impl<T> Gate<T> {
     /// When [`release`](Self::release) may next have something.
     pub(super) fn wake_at(&self) -> Option<Time> {
-        self.passed.front().filter(|_| !self.held.is_empty()).map(|&(at, _)| at + HEAD_BURST)
+        self.passed.front().filter(|_| !self.held.is_empty()).map(|&(at, _)| at + COUNTED_FOR)
     }
 
     pub(super) fn hold(&mut self, now: Time, passage: Passage, item: T) {
@@ -85,7 +89,7 @@ impl<T> Gate<T> {
 
     /// The next item for which there is room, with as many copies as pass. Urgent claims go first.
     pub(super) fn release(&mut self, now: Time) -> Option<(Passage, T)> {
-        while let Some((_, old)) = self.passed.pop_front_if(|it| now >= it.0 + HEAD_BURST) {
+        while let Some((_, old)) = self.passed.pop_front_if(|it| now >= it.0 + COUNTED_FOR) {
             self.bytes[old.counted_at()] -= old.copies * old.bytes;
         }
         self.held.sort_by_key(|it| !it.0.is_urgent);
@@ -163,7 +167,7 @@ mod tests {
         let mut gate = Gate::default();
         let shreds = [0, 0, 0, 1, 1, 2, 3, 4].map(|it| (it, Some(7)));
         assert_eq!(offer(&mut gate, Time(0), &shreds), [0, 0, 0, 1, 2, 3]);
-        assert_eq!(gate.wake_at(), Some(Time(0) + HEAD_BURST));
-        assert!(offer(&mut gate, Time(0) + HEAD_BURST, &shreds[..1]).contains(&4));
+        assert_eq!(gate.wake_at(), Some(Time(0) + COUNTED_FOR));
+        assert!(offer(&mut gate, Time(0) + COUNTED_FOR, &shreds[..1]).contains(&4));
     }
 }
