@@ -55,6 +55,8 @@ const OVERFLOW_LIFETIME: Duration = ms(1000);
 /// Repair doubles five times to reach its full rate. It halves about this many times as fast.
 const SLOW_START: Duration = CALM_DOUBLING_TIME.saturating_mul(5);
 const BACKWARD_SPEED: u32 = 8;
+/// While the waves come to no harm, repair gives way only until it is this share of their traffic.
+const KEPT_SHARE: f64 = 0.5;
 
 /// The bytes that the node has handled since it started.
 #[derive(Clone, Copy, Default)]
@@ -127,6 +129,7 @@ struct Seen {
 #[derive(Default)]
 pub struct Gauge {
     pub traffic: Traffic,
+    started: Time,
     latest: Mark,
     /// The laps that await answers, the oldest first. Each is judged within half a second of its end.
     laps: VecDeque<Lap>,
@@ -158,7 +161,7 @@ pub struct Gauge {
 
 impl Gauge {
     pub(crate) fn new(started: Time) -> Self {
-        Self { slow_start_from: started, ..Self::default() }
+        Self { started, slow_start_from: started, ..Self::default() }
     }
 
     /// What the node is thought to carry each way; `None` if it has never been full. The figure grows with its age,
@@ -181,9 +184,13 @@ impl Gauge {
         self.short_at.is_some_and(|at| now < at + within)
     }
 
+    fn live(&self, now: Time) -> Rate {
+        self.live.filter(|it| now < it.at + FULL_FOR).map_or(Rate(0), |it| it.rate)
+    }
+
     /// The rate of repair, where the declared link would allow `most`: what the waves leave.
     pub fn for_repair(&self, now: Time, most: Rate) -> Rate {
-        let live = self.live.filter(|it| now < it.at + FULL_FOR).map_or(Rate(0), |it| it.rate);
+        let live = self.live(now);
         // Waves that fall short need more than they are seen to take.
         let left = |limit| match self.is_full(now) && self.has_fallen_short(now, 2 * DRAIN_TIME) {
             true => left_beside(limit, limit),
@@ -211,7 +218,19 @@ impl Gauge {
     /// The part of its declared rate at which this process asks for repair. If waves are reaching it,
     /// it begins slowly enough to find its limit before it has crowded them out.
     pub fn slow_start(&self, now: Time) -> f64 {
-        let age = now - self.slow_start_from;
+        self.slow_start_after(now - self.slow_start_from)
+    }
+
+    /// The rate at which this process asks for repair, where the declared link would allow `most`. On a busy processor
+    /// every block leaves a backlog, however little is repaired, so a backlog alone must not stop catching up.
+    pub fn for_requests(&self, now: Time, most: Rate) -> Rate {
+        let is_harmed = self.has_overflowed(now) || self.has_fallen_short(now, 2 * DRAIN_TIME);
+        let kept = if is_harmed { Rate(0) } else { self.live(now).times(KEPT_SHARE) };
+        let kept = kept.min(most.times(self.slow_start_after(now - self.started)));
+        self.for_repair(now, most.times(self.slow_start(now)).max(kept))
+    }
+
+    fn slow_start_after(&self, age: Duration) -> f64 {
         match self.traffic.received - self.traffic.repaired > BYTES_PER_PROBE {
             true => {
                 (2.0 * LEAST_SHARE_OF_DECLARED * age.div_duration_f64(CALM_DOUBLING_TIME).exp2())

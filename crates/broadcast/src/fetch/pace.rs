@@ -113,7 +113,7 @@ impl Pace {
 /// How long so many `packets` take at the steady pace.
 pub(super) fn steady_cost(env: &Env, gauge: &Gauge, packets: usize) -> Duration {
     let most = env.link_rate.min(STEADY_LINK).times(STEADY_SHARE);
-    time_for(gauge.for_repair(env.now, most.times(gauge.slow_start(env.now))), packets)
+    time_for(gauge.for_requests(env.now, most), packets)
 }
 
 fn time_for(rate: Rate, packets: usize) -> Duration {

@@ -11,4 +11,5 @@ mod overload;
 mod overloaded_lanes;
 mod partners;
 mod promises;
+mod starved;
 mod withholding_feeders;
