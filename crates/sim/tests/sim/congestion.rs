@@ -137,7 +137,7 @@ fn a_node_that_restarts_near_the_limit_catches_up() {
     assert!(prompt >= 7, "only {prompt} of 10 runs were on time but for the restart");
 }
 
-// Bug 351.
+// Bugs 351 and 751.
 #[test]
 #[should_panic(expected = "late long after")]
 fn a_node_that_restarts_near_the_limit_is_on_time_two_seconds_later() {

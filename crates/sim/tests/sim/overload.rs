@@ -150,6 +150,28 @@ fn no_node_says_that_it_is_overloaded_by_blocks_within_the_capacity() {
     }
 }
 
+// Bugs 380 and 751.
+#[test]
+#[should_panic(expected = "was refused on mended links")]
+fn no_block_is_refused_once_links_that_were_far_too_slow_have_mended() {
+    let scenario = "
+        slots = 24
+        settle_s = 0
+        validators = { count = 6, stake = 'equal' }
+        blocks.size = '8MB'
+        network = { jitter_ms = 5, loss = 0.01, link_mbit = 1000 }
+        fault = [{ kind = 'slow', share = 1.0, link_mbit = 20, until_slot = 18 }]
+    ";
+    for seed in 1..=20 {
+        let record = run(Scenario { seed, ..Scenario::parse(scenario).unwrap() }).record;
+        for entry in &record.parts[0].entries {
+            if let RecordEvent::PublishFailed { slot, error } = &entry.event {
+                assert!(slot.0 < 18, "block {} was refused on mended links: {error}", slot.0);
+            }
+        }
+    }
+}
+
 #[test]
 fn no_block_is_refused_once_the_links_have_mended() {
     for report in small_overloads(&Vec::from_iter(1..=40), |it| check(&run(it).record)) {

@@ -68,7 +68,7 @@ fn lanes_that_overload_the_processors_are_slowed_and_what_they_send_arrives() {
     assert!(due >= 3 * 16 && came == due, "{came} of {due} copies were on time afterwards");
 }
 
-// Bug 590.
+// Bugs 590 and 751.
 #[test]
 #[should_panic(expected = "of the capacity came on time")]
 fn lanes_that_overload_the_processors_deliver_most_of_the_capacity_on_time() {

@@ -138,10 +138,29 @@ fn recovery_halves_the_late_copies_on_machines_at_their_limit() {
 
 // Bug 490.
 #[test]
-#[should_panic(expected = "a block was late")]
-fn sixteen_busy_lanes_are_on_time_on_nodes_that_have_no_second_core() {
+#[should_panic(expected = "of the copies came on time")]
+fn sixteen_lanes_that_fill_the_processors_are_on_time() {
     let scenario = include_str!("../../../../scenarios/real-lanes.toml");
-    let shortened = ["slots=30", "fault.0.from_slot=5.5", "fault.0.until_slot=15", "settle_s=0"];
-    let report = check(&run(scenario, &[&shortened[..], &["validators.cores=1"]].concat()));
-    assert!(report.worst_block_on_time >= 0.99, "a block was late:\n{report}");
+    let slow = "fault=[{ kind = 'slow', share = 1.0, cpu_share = 0.33 }]";
+    let share = on_time(&run(scenario, &["slots=30", "settle_s=1", "validators.cores=1", slow]), 0);
+    assert!(share >= 0.99, "{share} of the copies came on time");
+}
+
+// Bug 739.
+#[test]
+#[should_panic(expected = "to be refused")]
+fn a_refusal_does_not_hold_up_its_client_for_twenty_slots() {
+    let changes =
+        ["validators.count=16", "blocks.size='60kB'", "fault.0.cpu_share=0.06", "settle_s=3"];
+    let mut called_at = BTreeMap::new();
+    for entry in &run(SMALL_LANES, &changes).parts[0].entries {
+        match entry.event {
+            RecordEvent::Publish { slot, .. } => _ = called_at.insert(slot, entry.at),
+            RecordEvent::PublishFailed { slot, .. } => {
+                let wait = entry.at - called_at[&slot];
+                assert!(wait < SECOND, "a block took {wait} µs to be refused");
+            }
+            _ => {}
+        }
+    }
 }
