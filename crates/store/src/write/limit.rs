@@ -65,6 +65,8 @@ pub struct Limit {
     credit: i64,
     /// Since when bulk writes have waited, with no move.
     waiting_since: Option<Instant>,
+    /// The room that the latest of them needs.
+    awaited_bytes: u64,
 }
 
 impl Limit {
@@ -78,8 +80,7 @@ impl Limit {
     /// is of a slot before the root, and waits however long that takes.
     pub fn admits(&mut self, now: Instant, local_bytes: u64, len: u64, is_history: bool) -> bool {
         let is_low = self.space == DiskSpace::Low;
-        let spared = (self.headroom() / 4).max(WITNESS_BYTES.min(self.bytes / 3));
-        let room = if is_low { 0 } else { self.bytes - spared };
+        let room = if is_low { 0 } else { self.room_for_bulk() };
         // The last segment cannot move, so waiting would not make room.
         if local_bytes.saturating_add(len) <= room || local_bytes <= self.segment_bytes() {
             (self.credit, self.waiting_since) = (0, None);
@@ -88,6 +89,7 @@ impl Limit {
             self.credit -= len as i64;
             return true;
         }
+        self.awaited_bytes = len;
         let is_broken = self.is_archive_failing && local_bytes > self.bytes;
         let wait = if is_broken { WAIT_IF_BROKEN } else { LONGEST_WAIT };
         now >= *self.waiting_since.get_or_insert(now) + wait && !is_low && !is_history
@@ -110,7 +112,10 @@ impl Limit {
         let kept = if self.space != DiskSpace::Ample {
             0
         } else if self.waiting_since.is_some() {
-            self.bytes.saturating_sub(self.headroom().max(SEGMENTS_FOR_BULK * self.segment_bytes()))
+            let freed = self.headroom().max(SEGMENTS_FOR_BULK * self.segment_bytes());
+            self.bytes
+                .saturating_sub(freed)
+                .min(self.room_for_bulk().saturating_sub(self.awaited_bytes))
         } else {
             (self.bytes - self.headroom()).max(if is_recent { self.headroom_bytes } else { 0 })
         };
@@ -161,7 +166,31 @@ impl Limit {
         self.sealed_bytes.saturating_add(offset)
     }
 
+    fn room_for_bulk(&self) -> u64 {
+        self.bytes - (self.headroom() / 4).max(WITNESS_BYTES.min(self.bytes / 3))
+    }
+
     fn headroom(&self) -> u64 {
         self.headroom_bytes.clamp(self.bytes / SHARE, self.bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    // Bug 726.
+    #[test]
+    fn segments_move_for_as_long_as_a_bulk_write_is_put_off() {
+        for len in [20_000, 150_000, 600_000] {
+            for local_bytes in (0..600_000).step_by(10_000) {
+                let mut limit = Limit::new(580_000);
+                let is_admitted = limit.admits(Instant::now(), local_bytes, len, true);
+                assert!(
+                    is_admitted || limit.must_move(local_bytes, false),
+                    "{len} at {local_bytes}"
+                );
+            }
+        }
     }
 }
