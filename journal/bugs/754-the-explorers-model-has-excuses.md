@@ -1,7 +1,19 @@
-# Bug 754: the explorer's model has excuses
+# Bug 754: the explorer's model had excuses
 
 **Found** by a review of the journal. The model had been taught to excuse what the explorer found.
 
-**Partly fixed.** The excuses for 710 and 720 went with those bugs, and seeds with bit 34 have a lane that lags. 96 such seeds passed afterwards. No long search has been run.
+**Fix.** The excuses for 710 and 720 went with those bugs, and seeds with bit 34 have a lane that lags.
 
-**Open,** with no marked test. The model still excuses a gap in a subscriber's roots after a lost segment, and any loss that a recovery newly names. It does not check that a cut is saved at once.
+- A gap in a subscriber's roots must now come with an error, which took the fix of bug 1112.
+- A held cut must be saved at once, unless the disk has been full in that process. Failing disks seem full, except in the seeds with bit 34.
+- A recovery may call incomplete only a segment that was ruined or lost, one beyond a lost end, or a moved one if the archive was tampered with.
+
+**Tests.** `they_do_so_when_a_lane_lags` and `only_a_cut_that_was_not_held_may_be_saved_in_parts`. **Cost.** None.
+
+**The search** counted about 2,100 fresh seeds, 800 of them with lanes, on two builds from before the last fixes. It found bug 726, and two faults of recovery: a sound segment was called incomplete,
+and a fork that had been taken from the archive became unreadable. Two runs starved until the watchdog ended them, and pass by themselves. Four mistakes of the explorer were mended:
+
+- The engine took a cut for named once each tip had been part of some cut.
+- The model expected a start in a lane that had begun at genesis.
+- It took the undoing of a failed write for the removal of a block.
+- It forgot which segments a replaced disk had lost.

@@ -152,6 +152,14 @@ mod tests {
         );
     }
 
+    // Bug 1115.
+    #[test]
+    #[should_panic(expected = "the runs have no bound")]
+    fn the_verdicts_take_bounded_memory_while_the_root_stands_still() {
+        let verdicts = after([rooted(1)].into_iter().chain(too_many().map(Event::Missing)));
+        assert!(verdicts.runs.len() <= CAPACITY, "the runs have no bound");
+    }
+
     // Bug 1020.
     #[test]
     fn a_replay_from_the_present_root_has_every_later_verdict() {
