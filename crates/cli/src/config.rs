@@ -262,21 +262,19 @@ impl NodeFile {
         Ok(config)
     }
 
-    /// A new directory is named for a key that is never replaced, if the host has one.
     fn terms_dir(&self) -> Option<PathBuf> {
-        let beside = |key_file: &PathBuf| key_file.with_added_extension("terms");
         let may_exist = |dir: &PathBuf| dir.try_exists().unwrap_or(true);
-        let usual = beside(&self.key_file);
-        let signing = self.signing_key_file.as_ref().filter(|_| !may_exist(&usual));
-        let dir = self.spare_key_file.as_ref().or(signing).map_or(usual, beside);
+        let dir =
+            self.spare_key_file.as_ref().unwrap_or(&self.key_file).with_added_extension("terms");
         // A transport makes no directory unasked.
         self.terms_dir.clone().or(Some(dir).filter(|it| self.data_dir.is_some() || may_exist(it)))
     }
 
-    /// Those of the neighbouring key files, one of which may have been this host's transport key.
+    /// Those beside the node's files, since the usual one is named for a transport key, which may be replaced.
     fn former_terms_dirs(&self) -> Vec<PathBuf> {
-        let key_files = self.signing_key_file.iter().chain([&self.key_file]);
-        let beside = key_files.flat_map(|it| std::fs::read_dir(it.with_file_name("."))).flatten();
+        let files = self.signing_key_file.iter().chain(&self.data_dir);
+        let files = files.chain([&self.key_file, &self.validator_file]);
+        let beside = files.flat_map(|it| std::fs::read_dir(it.with_file_name("."))).flatten();
         let paths = beside.flatten().map(|it| it.path());
         paths.filter(|it| it.extension().is_some_and(|it| it == "terms")).collect()
     }

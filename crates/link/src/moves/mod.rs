@@ -239,12 +239,9 @@ impl Moves {
                 return Err(DropReason::Unsolicited);
             }
             Move::Challenge(challenge, reply_to) => {
-                self.survey.note(
-                    env,
-                    from,
-                    challenge.sent_at,
-                    challenge.cookie as u16 == HAS_WALL_TIME,
-                );
+                if challenge.cookie as u16 == HAS_WALL_TIME {
+                    self.survey.note(env.now, from, challenge.sent_at);
+                }
                 let mut rank = self.own_rank(env);
                 if self.own.is_not_for(challenge.address) {
                     rank.since = Time(0);

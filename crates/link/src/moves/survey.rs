@@ -9,9 +9,6 @@ use crate::cluster::epoch::ValidatorIndex;
 use crate::io::env::Env;
 use crate::time::Time;
 
-/// Clocks that are no further apart than this agree.
-const SAME_TIME: Duration = Duration::from_secs(1);
-
 /// The time by the clocks of the other members that have answered lately.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct PeersTime {
@@ -37,17 +34,8 @@ impl Survey {
         self.until = now + span;
     }
 
-    /// Unless it `is_wall_time`, it can only confirm this node's clock.
-    pub(super) fn note(
-        &mut self,
-        env: &Env,
-        member: ValidatorIndex,
-        time: Time,
-        is_wall_time: bool,
-    ) {
-        let now = env.now;
-        let counts = is_wall_time || time <= env.cluster.clock().wall.to_wall(now) + SAME_TIME;
-        if counts && now <= self.until && Some(time) > self.time_of(now, member) {
+    pub(super) fn note(&mut self, now: Time, member: ValidatorIndex, time: Time) {
+        if now <= self.until && Some(time) > self.time_of(now, member) {
             self.told.insert(member, (time, now));
         }
     }

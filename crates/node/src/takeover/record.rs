@@ -64,6 +64,14 @@ impl Record {
         Self::within(config.records_dir().as_ref(), config, validator)
     }
 
+    /// A first host's second copy, beside its data folder, which is still found if its `terms_dir` changes.
+    pub(super) fn mirror(config: &Config, validator: PublicKey) -> Self {
+        let is_needed = config.spare_key.is_none() && config.terms_dir.is_some();
+        let dir =
+            config.folder().ok().filter(|_| is_needed).map(|it| it.with_added_extension("terms"));
+        Self::within(dir.as_ref(), config, validator)
+    }
+
     fn within(dir: Option<&PathBuf>, config: &Config, validator: PublicKey) -> Self {
         Self(dir.map(|it| it.join(format!("{}-{validator}", config.cluster.id()))))
     }

@@ -55,7 +55,7 @@ impl Tenure {
         // A record that cannot be read now may be readable at the next start, and so is left alone.
         // A failure to write is logged, and the data folder still has the term.
         let was_saved = recalled.is_some_and(|it| it.term.is_some() && record.write(it).is_ok());
-        let writer = Writer::new(record);
+        let writer = Writer::new(record, Record::mirror(config, host.validator.key));
         Self { host: host.into(), memory, writer, was_saved, since: now, seen_floor: Slot(0) }
     }
 

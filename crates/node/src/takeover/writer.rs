@@ -15,14 +15,14 @@ const STOP_PATIENCE: Duration = Duration::from_secs(5);
 type Job = (Memory, Replier<()>);
 
 pub(super) struct Writer {
-    record: Record,
+    records: [Record; 2],
     /// The thread's queue, and a channel that closes when it ends. It starts with the first write.
     thread: Option<(Sender<Job>, Receiver<()>)>,
 }
 
 impl Writer {
-    pub(super) fn new(record: Record) -> Self {
-        Self { record, thread: None }
+    pub(super) fn new(record: Record, mirror: Record) -> Self {
+        Self { records: [record, mirror], thread: None }
     }
 
     /// Answers once `memory` is durable, or has failed to become so. Writes are done in order.
@@ -34,17 +34,22 @@ impl Writer {
     }
 
     fn queue(&mut self) -> Result<&Sender<Job>, TakeoverError> {
-        let thread = self.thread.take().map_or_else(|| start(self.record.clone()), Ok)?;
+        let thread = self.thread.take().map_or_else(|| start(self.records.clone()), Ok)?;
         Ok(&self.thread.insert(thread).0)
     }
 }
 
-fn start(record: Record) -> Result<(Sender<Job>, Receiver<()>), TakeoverError> {
+fn start([record, mirror]: [Record; 2]) -> Result<(Sender<Job>, Receiver<()>), TakeoverError> {
     let (queue, jobs) = crossbeam_channel::unbounded::<Job>();
     let (alive, ended) = crossbeam_channel::bounded(0);
     let run = move || {
         for (memory, reply) in jobs {
-            let _ = reply.send(record.write(memory).map_err(Into::into));
+            let written = record.write(memory);
+            if memory.term.is_some() {
+                // A failure is logged.
+                let _ = mirror.write(memory);
+            }
+            let _ = reply.send(written.map_err(Into::into));
         }
         drop(alive);
     };

@@ -464,10 +464,10 @@ fn a_validator_whose_client_has_missed_the_epoch_that_moves_it_is_found_where_it
     assert!(take_greetings(&mut net).iter().all(|(_, it)| Move::of(it).is_none()));
 }
 
-// Bug 1072.
+// Bugs 1072 and 1206.
 #[test]
-fn a_time_that_may_not_be_a_wall_clocks_can_confirm_the_nodes_own_but_not_advance_it() {
-    for (ahead, heard_share) in [(0, 1.0), (1800, 0.0)] {
+fn a_time_that_may_not_be_a_wall_clocks_does_not_count() {
+    for (ahead, heard_share) in [(0, 0.0), (1800, 0.0)] {
         let mut net = running(file([1; 2]));
         let compare = |net: &mut Net| net.with(0, |it, _| it.link_mut().compare_clocks());
         let own = compare(&mut net).time;
