@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 
 use crate::archive::identity::ArchiveId;
 use crate::archive::link::{ArchiveCounts, ArchiveLink, Visit};
-use crate::archive::object::Note;
+use crate::archive::object::{Note, Object};
 use crate::archive::packing::{Packed, pack};
 use crate::archive::tally::{Tally, size_of_segment};
 use crate::archive::upload::CHANGED;
@@ -240,9 +240,7 @@ impl Archiver {
         let earlier = self.reader.shared.object(segment)?;
         let suspects = earlier.as_ref().map_or(&[][..], |object| &object.suspects);
         let (packed, bytes) = pack(&self.reader, segment, suspects)?;
-        // In a restored backup, the earlier object may have holes where the original had pruned a fork that is held here.
-        let is_better = packed.object.is_sound
-            && earlier.as_ref().is_some_and(|it| *it != packed.object && self.has_fork_in(segment));
+        let is_better = earlier.as_ref().is_some_and(|it| self.has_more(&packed.object, it));
         match earlier {
             Some(object) if object == packed.object && was_kept && !object.is_sound => Ok(packed),
             // The file may have been damaged since it was stored.
@@ -250,6 +248,15 @@ impl Archiver {
                 Ok(Packed { object, damaged: <_>::default(), ..packed })
             }
             _ => visit.store(&packed.object, bytes).map(|()| packed),
+        }
+    }
+
+    /// Whether a segment's file may have bytes that its earlier object lacks. That may have stood in for the file while it
+    /// was lost, or have holes where another copy of the folder has pruned a fork that is held here.
+    fn has_more(&self, file: &Object, earlier: &Object) -> bool {
+        match file.id.len > earlier.id.len {
+            true => file.is_sound || earlier.tables.is_empty(),
+            false => file.is_sound && file != earlier && self.has_fork_in(file.id.segment),
         }
     }
 

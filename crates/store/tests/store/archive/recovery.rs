@@ -420,3 +420,20 @@ fn a_fork_that_only_the_backup_has_whole_stays_readable_when_its_segment_moves_a
     found.settle();
     found.read(&fork).unwrap();
 }
+
+// Bug 1140.
+#[test]
+fn a_segment_that_is_put_back_replaces_its_stand_in_in_the_archive() {
+    let blocks = chain(0..60, None, SET - 100);
+    let whole = Rig::holding(&blocks);
+    let file = whole.reader.locate(blocks[3].info.block).unwrap().remove(0).0;
+    let rig = whole.restart_on(recover_with(&whole, &whole.archive, |it| it != file).unwrap());
+    rig.settle();
+    let moments = [rig.frail.image(), whole.frail.image()];
+    rig.frail.disk.machine().image = super::backups::copy_of(&moments, |it| (*it == file).into());
+    let found = recovered(&rig);
+    found.assert_reads(&blocks);
+    found.settle();
+    assert!(!found.is_local(&blocks[3]));
+    found.restart_on(found.frail.image()).assert_reads(&blocks);
+}
