@@ -73,3 +73,5 @@ What is left is outside the broadcast: the API's buffers (28 MB at one peak), th
 Together they pass the guide's 100 MB. Counting those too is left to try. There was no time for it.
 
 The cost is that an overloaded transport must repair or fetch what it has dropped, and helps its wards less.
+
+With the final budget the script passed three runs of three, with 213, 201 and 182 MB against 264, 241 and 192. It did so only because many blocks were accepted: at a low rate the guide allows 152.

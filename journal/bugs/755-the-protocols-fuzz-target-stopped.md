@@ -1,4 +1,4 @@
-# 755. The `protocol` fuzz target stops within minutes (open)
+# 755. The `protocol` fuzz target stopped within minutes
 
 ## How it showed
 
@@ -22,3 +22,5 @@ The three earlier changes to the judge stand.
 With coverage feedback, the target next stopped after 4,000 inputs with "I2: a forgery". A member with stake had signed two versions of a slot beyond the node's epochs, and the node sent a shred of one as evidence.
 E2 allows such a proof, since no leader is known, but the judge went by who would have led. It now accepts evidence of such a slot, if the signature is true, the signer is not the node, and that signer did sign a conflicting header.
 The input is kept as `evidence-of-a-slot-without-an-epoch`.
+
+The target then ran for 11 minutes without a failure, which was 14,821 inputs on a busy machine. The judge's change costs a node nothing.
