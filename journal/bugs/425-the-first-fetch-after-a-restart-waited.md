@@ -10,7 +10,7 @@ A named block is left to the trees for as long as they may bring it. No clock da
 
 ## Fix
 
-If the process has opened no earlier slot of the lane, and no tree has brought anything of the slot, it asks for the tail of a block that its client fetches or awaits.
+If the process has opened no earlier slot of the lane, nor any slot over 4 s ago, and no tree has brought anything of the slot, it asks for the tail of a block that its client fetches or awaits.
 Peers give a tail only once their own trees have been silent for 400 ms. When it comes, the block is fetched.
 
 ## Tests
@@ -24,6 +24,6 @@ A few small requests for such a block, and a round trip more than on the clock. 
 ## Failed tries
 
 The first build also did this for final blocks, and asked for headers in an open slot. Six tests failed: a tail is the whole of a small block, so a node took blocks that it meant only to trace.
-So a full node's first one or two replayed heights still wait, as its limits say.
+So a full node's first one or two replayed heights still wait, as its limits say. The second build also asked in the first slot of a lagging lane, which failed the test of bug 846.
 
 A rule that a process without openings fetches at once would pass the first test, but an engine opens its present slot before it fetches.

@@ -63,7 +63,7 @@ impl Timing<'_> {
         want.trust == Trust::Asked
             && want.with_shreds
             && !self.is_following
-            && self.env.schedule().may_precede_process(want.block.slot)
+            && self.env.schedule().may_precede_process(want.block.slot, self.env.now)
             && self.assembly.fed_by_tree(want.block.slot) < self.env.started
     }
 

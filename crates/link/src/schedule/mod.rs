@@ -310,10 +310,12 @@ impl Schedule {
     }
 
     /// Whether `slot` may be of any age although its times are recent or to come, since this process has opened no earlier one
-    /// in its lane.
-    pub fn may_precede_process(&self, slot: Slot) -> bool {
+    /// in its lane, and has only just begun to open any.
+    pub fn may_precede_process(&self, slot: Slot, now: Time) -> bool {
         let (openings, slot) = self.locate(slot);
+        let mut lanes = self.openings.iter().flat_map(|all| all.values());
         openings.is_some_and(|it| !it.began_before(slot))
+            && lanes.all(|it| now < it.reached_at(Slot(0)) + LIVE_AFTER_END)
     }
 
     /// Whether the client opens the slots, and names the leaders that their epoch does not list.
