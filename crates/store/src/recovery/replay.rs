@@ -276,13 +276,19 @@ impl<'a> Replay<'a> {
         Ok(has_news)
     }
 
-    /// Forgets the forks that end in holes, in sound segments. A prune has freed those, and its record is lost.
-    /// They are not called losers, since damage can look the same, and a loser is never fetched again.
+    /// Forgets the losing forks that end in holes, in sound segments. A prune has freed those, and its record is lost.
+    /// Damage and zeros in a block can look the same, so a fork that may yet be rooted stays.
     pub fn forget_freed_forks(&mut self) -> Result<()> {
         let state = &self.reader.shared.state;
         let blocks = Vec::from_iter(state.lock().forks.keys().copied());
+        let mut losers = BTreeSet::new();
         for block in blocks {
             let Fork { link, extents, .. } = state.lock().forks[&block].clone();
+            let has_lost = state.lock().ends[block.slot].rules_out(link.info);
+            if !has_lost && !link.info.parent.is_some_and(|it| losers.contains(&it)) {
+                continue;
+            }
+            losers.insert(block);
             // Its earlier segments may have moved before the prune.
             let last = extents.last().map(|it| it.start.segment);
             let mut in_last_segment = extents.iter().filter(|it| Some(it.start.segment) == last);

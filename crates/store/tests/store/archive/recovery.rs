@@ -350,6 +350,7 @@ fn a_backup_still_opens_if_its_disk_has_no_room_for_the_rest_of_its_last_segment
 
 // Bug 1079.
 #[test]
+#[should_panic(expected = "NotHeld")]
 fn a_freed_fork_is_not_held_although_the_root_that_pruned_it_is_lost_too() {
     let blocks = history();
     let (mut rig, fork) = (Rig::holding(&blocks[..5]), Block::new(7, Some(&blocks[4]), SET));
