@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 
 use crate::archive::identity::ArchiveId;
 use crate::archive::link::{ArchiveCounts, ArchiveLink, Visit};
-use crate::archive::object::{Note, Object};
+use crate::archive::object::{Note, Object, STAND_IN_BYTES};
 use crate::archive::packing::{Packed, pack};
 use crate::archive::tally::{Tally, size_of_segment};
 use crate::archive::upload::CHANGED;
@@ -240,29 +240,17 @@ impl Archiver {
         let earlier = self.reader.shared.object(segment)?;
         let suspects = earlier.as_ref().map_or(&[][..], |object| &object.suspects);
         let (packed, bytes) = pack(&self.reader, segment, suspects)?;
-        let is_better = earlier.as_ref().is_some_and(|it| self.has_more(&packed.object, it));
+        // The file may have been lost, and have come back since its stand-in moved.
+        let stood_in =
+            |it: &Object| it.id.len <= STAND_IN_BYTES && it.id.len < packed.object.id.len;
         match earlier {
             Some(object) if object == packed.object && was_kept && !object.is_sound => Ok(packed),
             // The file may have been damaged since it was stored.
-            Some(object) if object.is_sound && !is_better && visit.holds(object.id)? => {
+            Some(object) if object.is_sound && !stood_in(&object) && visit.holds(object.id)? => {
                 Ok(Packed { object, damaged: <_>::default(), ..packed })
             }
             _ => visit.store(&packed.object, bytes).map(|()| packed),
         }
-    }
-
-    /// Whether a segment's file may have bytes that its earlier object lacks. That may have stood in for the file while it
-    /// was lost, or have holes where another copy of the folder has pruned a fork that is held here.
-    fn has_more(&self, file: &Object, earlier: &Object) -> bool {
-        match file.id.len > earlier.id.len {
-            true => file.is_sound || earlier.tables.is_empty(),
-            false => file.is_sound && file != earlier && self.has_fork_in(file.id.segment),
-        }
-    }
-
-    fn has_fork_in(&self, segment: u32) -> bool {
-        let state = self.reader.shared.state.lock();
-        state.forks.values().flat_map(|it| &it.extents).any(|it| it.start.segment == segment)
     }
 
     /// The records that the log lacks of these objects. They are returned only if the archive is still the right one.

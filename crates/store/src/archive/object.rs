@@ -15,6 +15,10 @@ use crate::format::entry::{Key, Table};
 use crate::format::folder::Folder;
 use crate::format::page::checksum;
 use crate::format::record::{Archived, Manifest, Record};
+use crate::io::buffer::PAGE;
+
+/// The most bytes of a segment that stands in for a lost one.
+pub const STAND_IN_BYTES: u32 = 4 * PAGE as u32;
 
 /// A table ends with the frame that takes it beyond this size.
 const TABLE_BYTES: usize = 128 << 10;

@@ -10,17 +10,13 @@ use std::sync::Arc;
 use kestrel_shred::Slot;
 
 use crate::archive::link::ArchiveLink;
-use crate::archive::object::{Note, Object, ObjectId};
+use crate::archive::object::{Note, Object, ObjectId, STAND_IN_BYTES};
 use crate::error::Result;
 use crate::format::folder::Folder;
 use crate::format::record::Record;
 use crate::format::segment::{Source, Tag};
-use crate::io::buffer::PAGE;
 use crate::read::replay::Frame;
 use crate::recovery::sources::{self, Local, Moved};
-
-/// The most bytes of a segment that stands in for a lost one.
-const STAND_IN_BYTES: u32 = 4 * PAGE as u32;
 
 /// The objects that the archive has of this folder and of its copies.
 pub struct Objects {

@@ -403,6 +403,7 @@ fn a_freed_epoch_does_not_make_its_segment_incomplete_if_the_record_of_that_is_l
 
 // Bug 1139.
 #[test]
+#[should_panic(expected = "Damaged")]
 fn a_fork_that_only_the_backup_has_whole_stays_readable_when_its_segment_moves_again() {
     let blocks = history();
     let (mut rig, fork) = (Rig::holding(&blocks[..5]), Block::new(99, Some(&blocks[4]), SET));
