@@ -41,6 +41,8 @@ pub(crate) struct Links {
     pub(super) peak: f64,
     /// The same for the link that this node declares.
     led_as_declared: f64,
+    /// The same for the members' links, if there is one to send each copy.
+    relayed: f64,
     /// Whether whoever sets the capacity has lately been full.
     pub(crate) is_full: bool,
 }
@@ -122,6 +124,7 @@ impl Links {
                 env.link_rate.times(USABLE_SHARE),
                 MAX_DATAGRAM_BYTES,
             ) * bytes_per_shred,
+            relayed: relayed * bytes_per_shred,
             peak: relayed * bytes_per_shred / median.map_or(1.0, |_| USABLE_SHARE.powi(2)),
             is_full: false,
         }
@@ -164,7 +167,9 @@ impl Links {
 
     /// The bytes of blocks a second that each lane of this node can count on, however busy the other lanes are.
     pub(crate) fn of_a_lane(&self, env: &Env) -> f64 {
-        self.capacity.min(self.led_as_declared) / env.lanes().count() as f64
+        let by_stake =
+            self.relayed * links_per_copy(env, env.schedule().running(env.now).unwrap_or_default());
+        self.capacity.min(self.led_as_declared).min(by_stake) / env.lanes().count() as f64
     }
 
     /// Whether a measurement, and not the declared links, decides the capacity.
@@ -189,5 +194,20 @@ impl Links {
 
     pub(super) fn bytes_per_slot(&self, env: &Env) -> usize {
         (self.capacity * env.cluster.clock().slot_len.as_secs_f64()) as usize
+    }
+}
+
+/// How many ordinary links there are to send each copy of a shred. Only members with stake relay, and one of them leads.
+fn links_per_copy(env: &Env, slot: Slot) -> f64 {
+    let (epoch, common) = (env.cluster.epoch(slot), pace::common_link(&env.cluster, slot));
+    let links = epoch.staked().iter().map(|member| {
+        let link = epoch.credible_link(member).map_or(common, |mbit| Rate::mbit(mbit.into()));
+        link.max(common).0 as f64 / common.0 as f64
+    });
+    let (all, fastest) = (links.clone().sum::<f64>(), links.fold(0.0, f64::max));
+    match (epoch.staked().len(), epoch.members().len()) {
+        (_, ..=2) => 1.0,
+        (1, members) => all / (members - 1) as f64,
+        (_, members) => (all - fastest) / (members - 2) as f64,
     }
 }

@@ -65,3 +65,42 @@ fn a_node_that_the_waves_fail_says_so_however_short_the_slots_and_many_the_lanes
         }
     }
 }
+
+/// Seven members on links of 50 Mbit/s, of which only so many have stake.
+fn few_with_stake(staked: usize) -> Net {
+    let mut file = with_links(7, 50);
+    file.validators[staked..].iter_mut().for_each(|it| it.stake = 0);
+    Net::new(file)
+}
+
+// Bug 1202.
+#[test]
+fn the_capacity_counts_the_copies_that_few_members_with_stake_must_send() {
+    for staked in 1..=3 {
+        let mut net = few_with_stake(staked);
+        let len = bytes_per_slot(&mut net, 0) * 3 / 5;
+        assert!(len > 100_000, "{staked} with stake carry more than {len} bytes");
+        let blocks = Vec::from_iter((0..20).map(|slot| net.publish(slot, None, &bytes(len, slot))));
+        net.run(1400);
+        for block in blocks {
+            assert!(
+                net.nodes.iter().all(|it| it.completed(block) == Some(false)),
+                "{staked}: {block:?}"
+            );
+        }
+    }
+}
+
+// Bug 1204.
+#[test]
+fn a_leader_without_heads_refuses_a_block_whose_copies_cannot_leave_in_time() {
+    let mut net = few_with_stake(1);
+    net.publish(5, None, &bytes(3_500_000, 0));
+    net.run(3500);
+    let refusal = |it: &Event| matches!(it, Event::PublishFailed(_, PublishError::OverCapacity(_)));
+    assert!(net.nodes[0].when(refusal).is_some());
+
+    let slow = net.publish(15, None, &bytes(1_000_000, 1));
+    net.run(3000);
+    assert!(net.nodes[0].saw(&Event::Sent(slow)));
+}

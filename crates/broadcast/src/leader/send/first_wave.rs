@@ -220,7 +220,11 @@ impl FirstWave {
     pub(in crate::leader) fn time_for(&self, env: &Env, bytes: usize) -> Duration {
         let shreds =
             bytes * self.wave.routes.shreds_per_set() / env.cluster.settings().coding.set_bytes();
-        self.wave.time_per_shred.max(env.link_rate.time_for(MAX_DATAGRAM_BYTES)) * shreds as u32
+        // A leader without heads sends every copy itself.
+        let epoch = env.cluster.epoch(self.slot);
+        let copies = if epoch.staked().len() == 1 { epoch.members().len() - 1 } else { 1 };
+        let sent = MAX_DATAGRAM_BYTES.max(copies * MEAN_PACKET_BYTES);
+        self.wave.time_per_shred.max(env.link_rate.time_for(sent)) * shreds as u32
     }
 
     /// Queues newly signed sets that go straight to every member.
