@@ -4,6 +4,8 @@ The tests of [bug 1030](1030-loss-confirmed-a-false-limit.md) found this. If rou
 
 **Cause.** Until traffic has fallen, that looks just like a link that has shrunk. Meanwhile leaders keep to a false limit, and measure no loss.
 
-**Tried.** Nothing further. Sending more before the cause is known is what made networks collapse in bug 331.
+On real processes on a very busy machine, one run of three kept a low limit at some node for the rest of the run, and refused two blocks of 60.
+
+**Tried.** Passing over two slow laps left no refusal in five runs, but a lingering limit in three, so it was not kept. Sending more before the cause is known is what made networks collapse in bug 331.
 
 **Test.** `longer_routes_that_begin_to_lose_packets_make_no_block_late`, which is marked.

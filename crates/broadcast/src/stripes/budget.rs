@@ -11,6 +11,9 @@ use kestrel_link::time::Time;
 /// In a large cluster a head's burst is less than one shred, so it is raised to this many.
 const LEAST_BURST: u32 = 2;
 
+/// The first waves of all lanes bring no more than this while an opening is half a second late.
+const BURSTS_AFTER_A_WAIT: u32 = 3;
+
 /// An urgent claim drains this many times as fast as another.
 const URGENT_WEIGHT: u32 = 4;
 
@@ -50,6 +53,13 @@ impl FairBudget {
             self.backlogs.iter().map(|it| it.1).sum::<Duration>() <= burst
                 || own <= burst / 2 * claim.weight() / self.total_weight()
         })
+    }
+
+    /// Whether `claim` may have work done that has had to wait, as that of many claimants then comes at once. None
+    /// gets more than it could have had alone.
+    pub(super) fn has_room_after_a_wait(&self, claim: Claim, burst: Duration) -> bool {
+        self.backlogs.iter().all(|it| it.0 != claim || it.1 <= burst / 2)
+            && self.backlogs.iter().map(|it| it.1).sum::<Duration>() <= burst * BURSTS_AFTER_A_WAIT
     }
 
     pub(super) fn charge(&mut self, now: Time, claim: Claim, cost: Duration) {

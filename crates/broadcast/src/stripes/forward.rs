@@ -36,6 +36,9 @@ pub(super) const HEAD_BURST: Duration = ms(150);
 /// way across the world.
 const URGENT_AROUND: Duration = ms(400);
 
+/// The shreds that have waited for an opening are handled within this time of it.
+const RELEASE_TAKES: Duration = ms(100);
+
 /// The duties in which a node sends each shred at most once.
 #[derive(Clone, Copy)]
 pub(super) enum Duty {
@@ -200,7 +203,12 @@ impl Forwarder {
         };
         let cost = layout.seat_rate().times(share * seats).time_for(hop.bytes(env, shred));
         let charged = &mut self.as_head[charged];
-        if !charged.iter_mut().all(|it| it.has_room(env.now, claim, cost, HEAD_BURST)) {
+        let has_waited = claim.is_urgent && is_just_opened(env, shred.signed_header().slot);
+        let has_room = |it: &mut FairBudget| {
+            it.has_room(env.now, claim, cost, HEAD_BURST)
+                || (has_waited && it.has_room_after_a_wait(claim, HEAD_BURST))
+        };
+        if !charged.iter_mut().all(has_room) {
             return out.count(Counter::ErrandsRefused);
         }
         charged.iter_mut().for_each(|it| it.charge(env.now, claim, cost));
@@ -295,4 +303,10 @@ impl Forwarder {
     pub(super) fn forget(&mut self, doomed: impl Fn(Slot) -> bool) {
         self.sent.retain(|&(slot, _), _| !doomed(slot));
     }
+}
+
+fn is_just_opened(env: &Env, slot: Slot) -> bool {
+    let schedule = env.schedule();
+    schedule.is_opened_by_client()
+        && env.now < schedule.missing_at(slot) - schedule.clock().missing_after() + RELEASE_TAKES
 }

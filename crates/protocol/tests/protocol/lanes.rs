@@ -600,3 +600,35 @@ fn an_awaited_block_of_a_lane_that_lags_is_left_to_its_wave() {
     assert_eq!(net.nodes[3].completed(block), Some(false));
     assert_eq!(net.nodes[3].count(Counter::RepairRequests), asked, "it was asked for");
 }
+
+// Bug 828.
+#[test]
+fn heads_relay_the_first_waves_of_every_lane_after_a_late_opening() {
+    let mut file = ValidatorFile {
+        schedule: ScheduleKind::Consensus,
+        lanes: Lanes::new(8).unwrap(),
+        max_block_bytes: 1_000_000,
+        slots_per_leader: 1,
+        ..three_lanes(8)
+    };
+    (file.protocol.repair, file.protocol.direct, file.protocol.later_waves) = (false, false, false);
+    file.validators.iter_mut().for_each(|it| it.link_mbit = 500);
+    let mut net = Net::new(file);
+    net.distance = |_, _| 1;
+    net.run(2000);
+    for node in 0..8 {
+        net.with(node, |it, now| {
+            it.allow_signing_from(Slot(0));
+            it.open_slot(now, Slot(node as u64), key(node).public()).unwrap();
+        });
+        lead(&mut net, node, node as u64, 1_000_000);
+    }
+    net.run(450);
+    (0..8).for_each(|lane| open(&mut net, lane as u64, lane));
+    net.run(1000);
+    for node in &net.nodes {
+        assert_eq!(node.count(Counter::ErrandsRefused), 0);
+        let events = node.events.iter();
+        assert_eq!(events.filter(|(_, it)| matches!(it, Event::Complete { .. })).count(), 8);
+    }
+}

@@ -84,6 +84,23 @@ fn an_overloaded_network_delivers_most_of_what_it_carries_and_says_how_much_that
     }
 }
 
+// Bug 717.
+#[test]
+#[should_panic(expected = "over 30% out")]
+fn every_figure_for_the_capacity_of_an_overloaded_network_is_near_the_truth() {
+    for seed in 5..35 {
+        let seed = format!("seed={seed}");
+        let record =
+            run_halved(OVERSTATED, &["network.link_mbit=49", "slots=60", "settle_s=4", &seed]);
+        let settled = record.script.time_of(SETTLED as f64);
+        for entry in record.parts[0].entries.iter().filter(|it| it.at >= settled) {
+            if let RecordEvent::Capacity { bytes_per_second: told } = entry.event {
+                assert!((told as f64 / 2.5e6 - 1.0).abs() <= 0.3, "{seed}: {told} is over 30% out");
+            }
+        }
+    }
+}
+
 // Bug 904.
 #[test]
 fn no_two_leaders_of_an_overloaded_network_take_the_same_turn() {
