@@ -28,7 +28,7 @@ const MOST_LOSS_FOR_ONE_PUSH: f64 = 0.25;
 /// From there on the second runs short, and the model counts shreds and not time. Who is how far from whom then differs
 /// from block to block as much as if the loss did, with a standard deviation of this share of the excess. It is fitted
 /// to the simulator.
-const SPREAD_OF_EXCESS_LOSS: f64 = 0.1;
+const SPREAD_OF_EXCESS_LOSS: f64 = 0.12;
 
 /// A block is late if more than one in this many of the live nodes are late.
 const NODES_FOR_ONE_LATE: usize = 100;

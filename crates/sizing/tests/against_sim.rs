@@ -128,7 +128,7 @@ fn percent(step: u32) -> f64 {
 #[test]
 fn it_finds_the_loss_at_which_blocks_become_late() {
     let case = |step| Case::new(TREE_SHAPES[0], Conditions { loss: percent(step), ..CALM });
-    agree_on_the_cliff((30..74).step_by(2), 0, LATE, case);
+    agree_on_the_cliff((30..84).step_by(2), 0, LATE, case);
 }
 
 /// The simulated cliff is not steep, so the planner must follow its slope: within twelve points, from a chance that
