@@ -101,7 +101,7 @@ def pytest_terminal_summary(terminalreporter, config):
     reports = sorted((r for r in reports if r.user_properties), key=lambda report: report.nodeid)
     if not reports:
         return
-    asserted = "asserted" if config.getoption("--benchmark") else "asserted only with --benchmark"
+    asserted = "asserted" if config.getoption("--benchmark") else "asserted only in the trials"
     terminalreporter.section(f"timings, {asserted}")
     entries = 0
     for report in reports:
