@@ -1,4 +1,4 @@
-//! Writes a host's record of terms on a thread of its own, since the disk may block.
+//! Writes a host's record of terms and its mirror, each on a thread of its own, since either disk may block.
 
 use std::thread;
 use std::time::Duration;
@@ -12,11 +12,14 @@ use crate::reply::Replier;
 /// How long a node that stops waits for the writes that are under way.
 const STOP_PATIENCE: Duration = Duration::from_secs(5);
 
+/// How long an answer waits for the mirror. That is beside the data folder, whose disk may be the reason for a handover.
+const MIRROR_PATIENCE: Duration = Duration::from_millis(500);
+
 type Job = (Memory, Replier<()>);
 
 pub(super) struct Writer {
     records: [Record; 2],
-    /// The thread's queue, and a channel that closes when it ends. It starts with the first write.
+    /// The threads' queue, and a channel that closes when both have ended. They start with the first write.
     thread: Option<(Sender<Job>, Receiver<()>)>,
 }
 
@@ -42,21 +45,30 @@ impl Writer {
 fn start([record, mirror]: [Record; 2]) -> Result<(Sender<Job>, Receiver<()>), TakeoverError> {
     let (queue, jobs) = crossbeam_channel::unbounded::<Job>();
     let (alive, ended) = crossbeam_channel::bounded(0);
-    let run = move || {
+    let (to_mirror, copies) = crossbeam_channel::unbounded::<(Memory, Sender<()>)>();
+    spawn(move || {
+        for (memory, _under_way) in copies {
+            // A failure is logged.
+            let _ = mirror.write(memory);
+        }
+        drop(alive);
+    })?;
+    spawn(move || {
         for (memory, reply) in jobs {
             let written = record.write(memory);
-            if memory.term.is_some() {
-                // A failure is logged.
-                let _ = mirror.write(memory);
+            let (under_way, copied) = crossbeam_channel::bounded(0);
+            if memory.term.is_some() && to_mirror.send((memory, under_way)).is_ok() {
+                let _ = copied.recv_timeout(MIRROR_PATIENCE);
             }
             let _ = reply.send(written.map_err(Into::into));
         }
-        drop(alive);
-    };
-    match thread::Builder::new().name("kestrel-terms".into()).spawn(run) {
-        Ok(_) => Ok((queue, ended)),
-        Err(error) => Err(TakeoverError::Record(format!("its directory: {error}"))),
-    }
+    })?;
+    Ok((queue, ended))
+}
+
+fn spawn(run: impl FnOnce() + Send + 'static) -> Result<(), TakeoverError> {
+    let thread = thread::Builder::new().name("kestrel-terms".into()).spawn(run);
+    thread.map(drop).map_err(|error| TakeoverError::Record(format!("its directory: {error}")))
 }
 
 impl Drop for Writer {
