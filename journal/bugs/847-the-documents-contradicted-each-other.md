@@ -15,20 +15,12 @@
 | Path probes | A round has eight peers in turn, and up to eight whose paths were narrow. |
 | `kestrel.v1` | The rule stands, and the guide to releasing says that `f09f8360` broke it. |
 | Upgrade steps | `full()` gives an `Option`. `Migration` and `ValidatorFile::last_slot` are named. |
+| The version | The next release is 0.2.0. The two that were both 0.1.0 cannot be renamed. |
+| The proto, `Transport` and an alert | Their comments agree with the guides on a full disk, leading, epochs, openings, long slots, settings, ids and proofs. |
+| `examples/simplex` | It says at a new ledger that nothing is final, and names new decisions in order, with `last`. CI runs it, but does not check that its nodes are current. |
+
+The fixes cost nothing.
 
 ## Open
 
-| where | what is wrong |
-| --- | --- |
-| `Cargo.toml` | Two releases with different formats are both 0.1.0. The guide to stability only admits it. |
-| The proto's `disk_fault`, and `deploy/alerts.yml` | They say that no block completes. Final ones do, from the reserve. |
-| The proto's `Publish` | It lacks D5's exception for a node that has lacked only a named root. |
-| The proto's `lost_epochs` | It speaks of an epoch's file, and there are none. |
-| The proto's `AddEpoch` | It is refused for any rooted block, while I8 checks the first and the latest 4,096. |
-| The proto's `OpenSlot`, and `Transport::open_slot` | They do not spare the blocks that a named root covers. |
-| The proto's `missing` | It gives 1.8 s, where T1 gives 2.2. |
-| The proto's `NOT_READY_OTHER_SETTINGS` | It lacks `lanes`, `slots_per_leader` and `stripes`. |
-| The proto's `BlockRef` | With lanes an id ends in the place, and not the slot. |
-| `Transport::subscribe` | It speaks of voided proofs, and none is ever voided. |
-| Promise 2 in the README | It has four limits, while D7 and the transport's guide add two. Listing those would weaken the promise. |
-| `examples/simplex` | It names no root at a start, and none with `last`. |
+Promise 2 in the README has four limits, while D7 and the transport's guide add two. Listing those would weaken the promise.
