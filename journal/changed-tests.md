@@ -43,3 +43,54 @@ The question was whether a test is as strict as before, or now excuses a failure
 | `the_summary_says_how_few_blocks_timeliness_held_for` | capacity | The same assertions, with a fault that the stricter checker still excuses. |
 | `assert_no_limit` and `share_delivered` | capacity | A change of unit, from a lane's part to the whole. The bounds on the whole are the same. |
 | `Loaded`, in the readers' tests | security | It lists a second validator. No assertion has changed. |
+| `a_replay_learns_that_it_needs_a_verdict_…` | answers | Its set-up demanded bug 1020. It now has a root beyond the dropped slot, and asserts the same. |
+| `a_batch_costs_one_sync_…` | store | Still exact counts. A batch that completes blocks now takes two syncs, which is the recorded cost of bug 704. |
+| `an_unfinished_version_leaves_…` | evidence | It demanded bug 767. It has the same cases, and still lists every witness. |
+| `epochs_that_ran_on_…` | store | It first demands a refusal that leaves the files as they were (707). The old assertions follow. |
+| `recovering_a_sound_folder_…`, `the_segments_alone_…` | store | They demanded bug 705, and now demand the floor too. |
+| `the_client_of_s3_…` | store | Still exact. The client's timeout is now that of the longest call (803), and three calls' own times are checked. |
+
+# Those that were changed after `a87b96fb`
+
+These were read in the same way, by a model that wrote none of them. No test was removed.
+
+## Weaker
+
+| test | by | verdict |
+| --- | --- | --- |
+| `field/slow_archive_serves_no_peer.py` | lead | Its authors did not list this one. It had to pass, for bug 802, and failed. It now belongs to the open bug 1034 and is marked `sometimes`, so neither outcome fails. Only a Rust test still guards 802. |
+| `it_finds_the_loss_at_which_blocks_become_late` | late blocks | After it failed, it lost its bound on the cliff's width, and its range grew from 68 to 72 and then 82%. The simulator does contradict that bound. But its successor wants only 1 to 70% within twelve points, where it wanted 0.01 to 99.9%. The new comparison with the simulator allows up to 30 points more late blocks or 40 fewer, and the planner was fitted twice to the same case. |
+| the explorer's `recover` | checks | The excuse is now for single segments, which is stricter. But `f7fd1774` adds each segment that differs on a replaced disk, and the set is never cleared. A sound segment that later has the same name may be called incomplete, which used to fail. |
+| the explorer's `check_move` | checks | `9d07a4ad` skips the comparison with the archive for a block beyond the root that the model does not hold. That is meant for a failed write, but does not ask whether one failed. Rooted blocks and held forks are still checked. |
+| the fuzzer's `Judge::sent` | security | `0ffd8542` allows evidence beyond the node's epochs, as E2 does, so the old judge was wrong. It checks the signature and that a conflict exists. It does not check E2's conditions: that the node made the proof, that the signer has stake, or that a third vouched. |
+| `an_awaited_block_of_a_lane_that_lags_is_left_to_its_wave` | late blocks | It forbade every request (846). Since the fix of bug 425 asks for the tail, it forbids only those for headers and shreds. Nothing bounds the others, and a tail is the whole of a small block. `9bf4be2c` had already narrowed that fix for this test, so the strict form may pass. |
+
+## As strict, with a reservation
+
+| test | by | verdict |
+| --- | --- | --- |
+| the explorer's engine | checks | Since `f7fd1774`, with lanes, it names the whole cut after the faults unless this process last accepted just that one. No assertion changed, but the extra call could hide a node that has forgotten a named root. |
+| the explorer's `name_root` | checks | Since `9d07a4ad`, a start in a lane that began at genesis is judged as a root. The answer is still checked. |
+| the explorer's check of cuts | evidence | A new check. It is off once a process's disk has seemed full, as every failing disk does outside the seeds with bit 34. |
+| `take_over_amid_kills`, `a_handover_is_finished_after_both_hosts_have_restarted_…`, the control of script 944 | signing | Without a shared signer, an interrupted handover no longer has to finish unforced, since that was bug 893. The first forces only after that very refusal, and the second demands it. The checks of what is signed are the same. |
+| `an_old_handover_is_not_repeated_…` | signing | It accepts any refusal that mentions `--force`, but now also demands that the spare signs nothing. |
+| `outlives_force` | signing | It judges the takeover, and no longer the old host's answer. Every repeated answer is now refused, so the test of bug 944 shows little beyond that of 893. |
+| `the_missing_slots_of_a_dead_lane_…` | evidence | All 3,000 must precede the lane's next root, and no longer its next block, which was bug 1021. |
+| `a_child_whose_parent_is_kept_out` | evidence | The child is now the hostile leader's, since an honest one gets its parent. The assertions are the same. |
+| `it_predicts_the_traffic_of_a_leader_that_sends_in_one_hop` | late blocks | It reads `leading_mbit`, and bounds it on both sides. It runs no simulation, and does not check `peak_out_mbit`. |
+| the tests of bugs 1079 and 1139 | store | They are now marked, since their fixes caused worse bugs and were undone. The assertions are the same, and both bugs are listed as open. |
+
+## As strict, or stricter
+
+| test | by | verdict |
+| --- | --- | --- |
+| the tests that lost their marks | all | Their limits and seeds are the same. That of bug 728 has one more case. |
+| the explorer's subscriber | evidence | A gap must now come with `BeforeStart`, and only after damage. |
+| the trials' rules | checks | Times are always judged, and the excuse for failed syncs is gone. |
+| the trials' `SharedSigner` and `take_over`, and the scripts of bugs 943 and 946 | signing | Only the set-up changed: a first record, a wait for the signer, and the upgrade step. |
+| the script of bug 788 | signing | It reads the record's first word, so its wait now ends when it should. |
+| `the_term_goes_on_after_the_signers_have_moved`, `an_operator_is_told_that_a_restarted_node_needs_a_floor_…` | signing | Each demands a refusal (894, 949), and then the same outcome as before. |
+| the search in `failovers.rs` | signing | Eight interrupted handovers follow the same fifty steps. |
+| `large_blocks_that_outrun_their_openings_…`, `each_copy_makes_up_for_the_objects_…` | evidence, store | One more case, and one more assertion. |
+| `assert_no_limit` and `share_delivered` | late blocks | A lane's figure is multiplied by the lanes (781). The bounds on the whole are the same. |
+| the planner's `Case` | capacity | The planner now gets the slot length that the simulator uses. |
