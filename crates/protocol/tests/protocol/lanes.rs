@@ -3,14 +3,13 @@
 use std::collections::BTreeSet;
 
 use kestrel_protocol::{
-    BadCluster, Body, Cluster, Counter, EpochSpec, Event, Message, NotReady, OpenError,
-    PublishError, Request, RootError, RootStatus, Route, ScheduleKind, ValidatorFile, Write,
-    WriteFailed,
+    BadCluster, Body, Cluster, Counter, EpochSpec, Event, NotReady, OpenError, PublishError,
+    RootError, RootStatus, Route, ScheduleKind, ValidatorFile, Write, WriteFailed,
 };
 use kestrel_shred::{BlockRef, Lane, Lanes, Slot};
 
 use crate::net::{Disk, Net, bytes, ending, file, id_of, key, seed, validator};
-use crate::traffic::{is_push, message, shred_in};
+use crate::traffic::{is_push, shred_in};
 
 type Cut = [Option<BlockRef>; 3];
 
@@ -594,19 +593,12 @@ fn an_awaited_block_of_a_lane_that_lags_is_left_to_its_wave() {
     net.run(8000);
     open(&mut net, 0, 0);
     let block = id_of(&net.shred(0, None, &bytes(250_000, 0)));
-    net.record();
+    let asked = net.nodes[3].count(Counter::RepairRequests);
     net.with(3, |it, now| it.await_block(now, block));
     lead(&mut net, 0, 0, 250_000);
     net.run(800);
     assert_eq!(net.nodes[3].completed(block), Some(false));
-    // It may ask for the tail, which peers give only once their own waves are over.
-    let fetches = |body: &Body| {
-        matches!(
-            message(body),
-            Some(Message::Request(_, Request::Headers { .. } | Request::Shreds { .. }))
-        )
-    };
-    assert!(!net.recorded().iter().any(|it| fetches(&it.body)), "it was asked for");
+    assert_eq!(net.nodes[3].count(Counter::RepairRequests), asked, "it was asked for");
 }
 
 // Bug 828.
