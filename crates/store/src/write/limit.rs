@@ -2,6 +2,7 @@
 //!
 //! Segments start to move once less than the *headroom* is free. Bulk writes may take three quarters of that,
 //! and so follow the archive's pace. The last quarter is for live writes, which the limit never refuses.
+//! While the archive fails, no move makes up for those, so they are left all of the headroom, up to a quarter of the limit.
 
 use std::time::{Duration, Instant};
 
@@ -167,7 +168,11 @@ impl Limit {
     }
 
     fn room_for_bulk(&self) -> u64 {
-        self.bytes - (self.headroom() / 4).max(WITNESS_BYTES.min(self.bytes / 3))
+        let for_live = match self.is_archive_failing {
+            true => self.headroom().min(self.bytes / 4),
+            false => self.headroom() / 4,
+        };
+        self.bytes - for_live.max(WITNESS_BYTES.min(self.bytes / 3))
     }
 
     fn headroom(&self) -> u64 {
@@ -178,6 +183,18 @@ impl Limit {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    // Bug 1286.
+    #[test]
+    fn bulk_writes_leave_all_the_headroom_to_live_blocks_while_the_archive_fails() {
+        let admits = |is_archive_failing, local_bytes| {
+            let limit = Limit::new(160_000_000);
+            let mut limit = Limit { headroom_bytes: 32_000_000, is_archive_failing, ..limit };
+            limit.admits(Instant::now(), local_bytes, 100_000, false)
+        };
+        assert!(admits(false, 150_000_000) && admits(true, 127_000_000));
+        assert!(!admits(true, 128_000_000));
+    }
 
     // Bug 726.
     #[test]
