@@ -28,7 +28,9 @@ const MOST_LOSS_FOR_ONE_PUSH: f64 = 0.25;
 /// From there on the second runs short, and the model counts shreds and not time. Who is how far from whom then differs
 /// from block to block as much as if the loss did, with a standard deviation of this share of the excess. It is fitted
 /// to the simulator.
-const SPREAD_OF_EXCESS_LOSS: f64 = 0.12;
+const SPREAD_OF_EXCESS_LOSS: f64 = 0.135;
+/// The typical block has a little more time than the model gives it, by this many of those deviations.
+const TYPICAL_LUCK: f64 = 0.3;
 
 /// A block is late if more than one in this many of the live nodes are late.
 const NODES_FOR_ONE_LATE: usize = 100;
@@ -349,7 +351,12 @@ pub(crate) fn outcome(cluster: &Cluster, sample: &Sample, loss: f64, waves: Wave
     let total: f64 = values().map(|(_, weight)| weight).sum();
     let mut sums = [0.0; 3];
     for (luck, weight) in values() {
-        let it = counted_outcome(cluster, sample, (loss + luck * spread).min(0.99), waves);
+        let it = counted_outcome(
+            cluster,
+            sample,
+            (loss + (luck - TYPICAL_LUCK) * spread).min(0.99),
+            waves,
+        );
         let chances = [it.short_share, it.any_short, it.late];
         sums.iter_mut().zip(chances).for_each(|(sum, chance)| *sum += weight * chance);
     }
