@@ -2,7 +2,7 @@
 //!
 //! Segments start to move once less than the *headroom* is free. Bulk writes may take three quarters of that,
 //! and so follow the archive's pace. The last quarter is for live writes, which the limit never refuses.
-//! While the archive fails, no move makes up for those, so they are left all of the headroom, up to a quarter of the limit.
+//! While the archive fails, no move makes up for those, so they are left room for a few blocks, up to a quarter of the limit.
 
 use std::time::{Duration, Instant};
 
@@ -168,10 +168,8 @@ impl Limit {
     }
 
     fn room_for_bulk(&self) -> u64 {
-        let for_live = match self.is_archive_failing {
-            true => self.headroom().min(self.bytes / 4),
-            false => self.headroom() / 4,
-        };
+        let for_outage = if self.is_archive_failing { self.headroom_bytes } else { 0 };
+        let for_live = (self.headroom() / 4).max(for_outage.min(self.bytes / 4));
         self.bytes - for_live.max(WITNESS_BYTES.min(self.bytes / 3))
     }
 
@@ -186,7 +184,7 @@ mod tests {
 
     // Bug 1286.
     #[test]
-    fn bulk_writes_leave_all_the_headroom_to_live_blocks_while_the_archive_fails() {
+    fn bulk_writes_leave_room_for_a_few_live_blocks_while_the_archive_fails() {
         let admits = |is_archive_failing, local_bytes| {
             let limit = Limit::new(160_000_000);
             let mut limit = Limit { headroom_bytes: 32_000_000, is_archive_failing, ..limit };
