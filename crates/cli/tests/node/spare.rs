@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use kestrel_api::{Client, Code, Status};
 use kestrel_node::{BlockRef, Lane, PublicKey, Slot, ValidatorFile};
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::devnet::*;
 use crate::floors::copy;
@@ -103,20 +103,43 @@ impl Hosts {
     async fn start_signer_in(&self, folder: &str, host: u16) {
         if self.has_signers {
             self.stop_signer(host).await;
-            let (cluster, lanes) = (self.file.cluster, self.file.lanes);
-            let mut command = self.net.borrow().command(&format!(
-                "sign {folder}/signing.key --cluster {cluster} --lanes {lanes} --record record-{host} \
-                 --config node-{host}/node.toml"
-            ));
-            let signer = Signer(command.stderr(Stdio::null()).spawn().unwrap());
-            self.signers.borrow_mut().insert(host, signer);
+            self.spawn_signer(folder, host, &format!("record-{host}"));
             self.until(host, |status| !status.signer_down).await;
         }
+    }
+
+    fn spawn_signer(&self, folder: &str, host: u16, record: &str) {
+        let (cluster, lanes) = (self.file.cluster, self.file.lanes);
+        let mut command = self.net.borrow().command(&format!(
+            "sign {folder}/signing.key --cluster {cluster} --lanes {lanes} --record {record} \
+             --config node-{host}/node.toml"
+        ));
+        let signer = Signer(command.stderr(Stdio::null()).spawn().unwrap());
+        self.signers.borrow_mut().insert(host, signer);
     }
 
     async fn stop_signer(&self, host: u16) {
         self.signers.borrow_mut().remove(&host);
         self.until(host, |status| status.signer_down).await;
+    }
+
+    /// Stops a signer as an operator would, where [`Self::stop_signer`] kills it.
+    async fn end_signer(&self, host: u16, signal: Signal) {
+        let signer = self.take_signer(host);
+        kill_process(Pid::from_child(&signer.0), signal).unwrap();
+        until_exit(signer).await;
+    }
+
+    /// Leaves a signer running, whatever others are started for its host.
+    fn take_signer(&self, host: u16) -> Signer {
+        self.signers.borrow_mut().remove(&host).unwrap()
+    }
+
+    /// Starts a signer beside the host's present one, which then exits.
+    async fn replace_signer(&self, folder: &str, host: u16, record: &str) {
+        let first = self.take_signer(host);
+        self.spawn_signer(folder, host, record);
+        until_exit(first).await;
     }
 
     async fn until(&self, node: u16, holds: fn(&kestrel_api::client::NodeStatus) -> bool) {
@@ -149,6 +172,10 @@ impl Hosts {
         let refusal = self.sign(host, slot).await.unwrap_err();
         assert!(refusal.message().contains(why), "{refusal}");
     }
+}
+
+async fn until_exit(mut signer: Signer) {
+    eventually(async || signer.0.try_wait().unwrap()).await;
 }
 
 // Bug 335.
@@ -333,6 +360,73 @@ async fn a_record_whose_signers_have_all_stopped_fences_only_once_the_validator_
     hosts.kill(OLD);
     hosts.start_signer(SPARE).await;
     hosts.at(SPARE, "take-over").says(0, "in term 1");
+}
+
+// Bug 1280. The spares' signers are left running on the old copy.
+#[tokio::test]
+async fn a_record_does_not_fence_a_validator_whose_signer_was_stopped_or_replaced_for_a_move() {
+    for signal in [Some(Signal::TERM), Some(Signal::INT), None] {
+        let hosts = Hosts::launch(1, true).await;
+        let validator = if signal == Some(Signal::INT) { OTHER } else { OLD };
+        if validator == OTHER {
+            // The first host's signer never hears that this has been replaced.
+            hosts.net.borrow_mut().signal(OLD, Signal::KILL);
+            hosts.at(OTHER, "take-over").ok();
+        }
+        hosts.copy_key("moved", true);
+        match signal {
+            Some(signal) => hosts.end_signer(validator, signal).await,
+            None => hosts.replace_signer("moved", validator, "moved/record").await,
+        }
+        hosts.at(SPARE, "take-over").says(1, "cannot fence the validator");
+        hosts.at(SPARE, &format!("take-over --from node-{validator}/node.toml")).ok();
+        hosts.publish(SPARE, 6).await;
+    }
+}
+
+#[tokio::test]
+async fn a_record_still_fences_after_a_signer_has_left_that_the_validator_did_not_need() {
+    let hosts = Hosts::launch(1, true).await;
+    hosts.replace_signer("node-0", OLD, "second-record").await;
+    hosts.end_signer(OTHER, Signal::TERM).await;
+    hosts.net.borrow_mut().signal(OLD, Signal::KILL);
+    hosts.at(SPARE, "take-over").says(0, "in term 1");
+    hosts.end_signer(OLD, Signal::TERM).await;
+    hosts.start_signer(OTHER).await;
+    hosts.until(OTHER, |status| status.term.is_some()).await;
+    hosts.at(OTHER, "take-over").says(0, "in term 2");
+}
+
+// The rest of bug 1280. At the old copy this looks the same as the failover in the test of bug 335.
+#[tokio::test]
+#[should_panic(expected = "the old copy has granted a term")]
+async fn a_record_does_not_fence_a_validator_whose_signer_was_killed_for_a_move() {
+    let hosts = Hosts::launch(1, true).await;
+    hosts.stop_signer(OLD).await;
+    hosts.copy_key("moved", true);
+    hosts.start_signer_in("moved", OLD).await;
+    let ran = hosts.at(SPARE, "take-over");
+    assert!(!ran.mentions("the node is the validator"), "the old copy has granted a term");
+}
+
+// Bug 1430. Such a host has handed over under a release or a unit that made no copy.
+#[tokio::test]
+async fn a_host_that_has_handed_over_copies_its_record_beside_its_data_folder_when_it_starts() {
+    let hosts = Hosts::launch(1, false).await;
+    hosts.at(SPARE, "take-over --from node-0/node.toml").ok();
+    hosts.kill(SPARE);
+    hosts.kill(OLD);
+    let path = |name: &str| hosts.net.borrow().path(&format!("node-0/{name}"));
+    _ = std::fs::remove_dir_all(path("data.terms"));
+    hosts.start(OLD).await;
+    let copy = path(&format!("data.terms/{}-{}", hosts.file.cluster, hosts.key()));
+    eventually(async || copy.exists().then_some(())).await;
+    hosts.kill(OLD);
+    std::fs::remove_dir_all(path("node.key.terms")).unwrap();
+    std::fs::remove_dir_all(path("data")).unwrap();
+    hosts.at(OLD, "format").ok();
+    hosts.start(OLD).await;
+    hosts.assert_refuses(OLD, 1, "stands by").await;
 }
 
 // Bugs 815 and 816. A record that has lost the term learns it from the host that holds it.

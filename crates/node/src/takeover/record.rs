@@ -72,6 +72,10 @@ impl Record {
         Self::within(dir.as_ref(), config, validator)
     }
 
+    pub(super) fn is_kept(&self) -> bool {
+        self.0.is_some()
+    }
+
     fn within(dir: Option<&PathBuf>, config: &Config, validator: PublicKey) -> Self {
         Self(dir.map(|it| it.join(format!("{}-{validator}", config.cluster.id()))))
     }

@@ -55,7 +55,12 @@ impl Tenure {
         // A record that cannot be read now may be readable at the next start, and so is left alone.
         // A failure to write is logged, and the data folder still has the term.
         let was_saved = recalled.is_some_and(|it| it.term.is_some() && record.write(it).is_ok());
-        let writer = Writer::new(record, Record::mirror(config, host.validator.key));
+        let mirror = Record::mirror(config, host.validator.key);
+        let needs_mirror = recalled.is_some_and(|it| it.term.is_some()) && mirror.is_kept();
+        let mut writer = Writer::new(record, mirror);
+        if needs_mirror {
+            writer.write(memory, Reply::new().0);
+        }
         Self { host: host.into(), memory, writer, was_saved, since: now, seen_floor: Slot(0) }
     }
 

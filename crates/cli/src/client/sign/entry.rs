@@ -33,7 +33,8 @@ pub(super) struct Entry {
     /// The latest term's number and holder. Before the first takeover, any host is signed for.
     pub(super) term: Option<(u64, PublicKey)>,
     /// Whether the validator of that term has had a signer on this very record, and some signer has run on it ever since.
-    /// Only then can the record fence it, since a key may move while its signers are stopped.
+    /// Only then can the record fence it, since a key may move while its signers are stopped. For the same reason the
+    /// validator's last signer clears this when it is stopped or replaced.
     pub(super) has_served: bool,
 }
 

@@ -11,10 +11,11 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use kestrel_api::client::{NodeStatus, SignRequests, SignerTask};
 use kestrel_api::{Client, Code, Status};
 use kestrel_node::{ClusterId, SecretKey, read_key_file};
+use tokio::signal::unix::{SignalKind, signal};
 
 use self::entry::Entry;
 use self::guard::Guard;
@@ -77,11 +78,34 @@ pub async fn run(args: Args) -> Outcome {
     let mut guard = Guard::new(records, args.cluster, args.lanes.try_into()?, key.public());
     let (started, log) = (SystemTime::now(), LogQueue::start(io::stderr()));
     let mut life = Life { started, has_connected: false, complaint: String::new(), log };
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let ended = tokio::select! {
+        error = keep_serving(&args, &key, &mut guard, &mut life) => Err(error),
+        _ = terminate.recv() => Ok(ExitCode::SUCCESS),
+        _ = interrupt.recv() => Ok(ExitCode::SUCCESS),
+    };
+    let left = guard.records.leave().context(
+        "the signer cannot note that it has stopped; stop the key's other signers before the key moves",
+    );
+    match (life.log.drain(), left.and(ended)) {
+        // Printing the error would block for as long as standard error does.
+        (false, Err(_)) => Ok(ExitCode::FAILURE),
+        (_, outcome) => outcome,
+    }
+}
+
+/// Serves one connection after another, until connecting again cannot help.
+async fn keep_serving(
+    args: &Args,
+    key: &SecretKey,
+    guard: &mut Guard,
+    life: &mut Life,
+) -> anyhow::Error {
     loop {
-        let Err(error) = serve(&args, &key, &mut guard, &mut life).await;
-        let Some(status) = error.downcast_ref::<Status>().filter(|it| may_pass(it, &life)) else {
-            // Printing the error would block for as long as standard error does.
-            return if life.log.drain() { Err(error) } else { Ok(ExitCode::FAILURE) };
+        let Err(error) = serve(args, key, guard, life).await;
+        let Some(status) = error.downcast_ref::<Status>().filter(|it| may_pass(it, life)) else {
+            return error;
         };
         if life.complaint != status.message() {
             life.complaint = status.message().into();
@@ -147,6 +171,9 @@ async fn serve(
     };
     let mut told =
         guard.records.update(meet).map_err(|error| Status::unavailable(format!("{error:#}")))?;
+    if status.key == public && !status.stands_by {
+        guard.records.note_served(status.term.map(|it| it.holder));
+    }
     let mut requests = match guard.records.is_shared() {
         true => client.sign_in_terms(public, started, is_returning, told).await?,
         false => client.sign_since(public, started, is_returning).await?,
@@ -188,6 +215,9 @@ async fn answer(
         SignerTask::Claim(claim) => {
             let has_stopped = requests.old_host_has_stopped();
             let term = guard.records.update(|entry| entry.begin_term(claim, has_stopped));
+            if term.is_ok() {
+                guard.records.note_served(Some(claim.holder));
+            }
             requests.answer_claim(term.map_err(refuse)).await;
         }
     }

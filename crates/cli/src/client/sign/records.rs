@@ -114,6 +114,8 @@ pub(super) struct Records {
     /// Absent if the key is kept where nothing can be written.
     shared: Option<SharedRecord>,
     _attendance: Option<File>,
+    /// The spare key of the host that this signer has served as the validator, and the lock that shows that.
+    served: Option<(Option<PublicKey>, Option<File>)>,
     /// What this signer last read or wrote.
     highest: Option<Slot>,
 }
@@ -165,7 +167,7 @@ impl Records {
         };
         let own = own.map_or_else(|| OwnRecord::create(own_path, highest), Ok)?;
         own.write(highest)?;
-        Ok(Self { own, shared, _attendance, highest })
+        Ok(Self { own, shared, _attendance, served: None, highest })
     }
 
     pub(super) fn highest(&self) -> Option<Slot> {
@@ -189,7 +191,34 @@ impl Records {
             self.own.replace(highest)?;
         }
         self.highest = highest;
+        self.note_served(host);
         Ok(others)
+    }
+
+    /// Notes that this signer's node is the validator, and has this spare key.
+    pub(super) fn note_served(&mut self, host: Option<PublicKey>) {
+        if self.served.as_ref().is_none_or(|it| it.0 != host) {
+            // Without the lock another signer takes this one for absent, which at worst has a takeover refused.
+            let attend = |it: &SharedRecord| it.lock().and_then(|_lock| it.attend_for(host)).ok();
+            self.served = Some((host, self.shared.as_ref().and_then(attend).map(|it| it.0)));
+        }
+    }
+
+    /// Ends the record's power to fence if this is the validator's last signer, since the next may use another copy of the key.
+    pub(super) fn leave(self) -> Result<()> {
+        let (Some(shared), Some((host, attendance))) = (&self.shared, &self.served) else {
+            return Ok(());
+        };
+        // A record that has been moved away fences nobody here.
+        if !shared.0.try_exists()? {
+            return Ok(());
+        }
+        self.update(|entry| {
+            attendance.iter().try_for_each(File::unlock)?;
+            let is_relieved = shared.attend_for(*host).is_ok_and(|(_, is_attended)| is_attended);
+            entry.has_served &= is_relieved || entry.check_host(*host).is_err();
+            Ok(())
+        })
     }
 
     /// Whether other signers of the key file would hear of a term that this one begins.
