@@ -317,14 +317,12 @@ impl Replay {
     pub(super) fn new(
         source: &Source,
         recent: &[&TimedEvent],
-        Resume { from, has_seen_root }: Resume,
+        resume @ Resume { from, .. }: Resume,
     ) -> Self {
         let Source { protocol, now, reads, .. } = *source;
         let lane = protocol.cluster().lanes().lane_of(from);
-        let start = protocol.start_of(lane).filter(|it| it.parent.is_some_and(|it| it.slot > from));
-        let lack = start
-            .filter(|_| has_seen_root)
-            .map(|it| Error::BeforeStart { slot: from, start: it.block });
+        let start = protocol.start_of(lane).filter(|it| resume.has_gap_before(it));
+        let lack = start.map(|it| Error::BeforeStart { slot: from, start: it.block });
         // A node that joined late knows nothing of the slots before its start. A start that is still
         // awaited may be replaced by an earlier one, so the blocks before it are replayed.
         let from = protocol.start_of(lane).map_or(from, |start| from.max(start.block.slot));

@@ -6,6 +6,7 @@
 //! take longer to read than the live events can wait. Those slots therefore go on in the *background*: they are given
 //! whenever no live event is waiting. The live events keep their order.
 
+mod coming_start;
 mod gap;
 mod lane;
 pub(crate) mod verdicts;
@@ -13,9 +14,10 @@ pub(crate) mod verdicts;
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use kestrel_protocol::{Event, Protocol, Time};
+use kestrel_protocol::{BlockInfo, Event, Protocol, Time};
 use kestrel_shred::{PerLane, PublicKey, Slot};
 
+use crate::client::replay::coming_start::ComingStarts;
 use crate::client::replay::gap::Gap;
 use crate::client::replay::lane::{Replay, Source};
 use crate::client::replay::verdicts::Verdicts;
@@ -31,6 +33,13 @@ pub(crate) struct Resume {
     pub(crate) has_seen_root: bool,
 }
 
+impl Resume {
+    /// Whether a chain that begins with `start` lacks a root that the subscriber is owed.
+    fn has_gap_before(self, start: &BlockInfo) -> bool {
+        self.has_seen_root && start.parent.is_some_and(|it| it.slot > self.from)
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Replays {
     /// The first of each has the turn.
@@ -40,6 +49,9 @@ pub(crate) struct Replays {
     of_node: VecDeque<TimedEvent>,
     /// The next live event, which may have to wait for the rest of its lane's replay.
     held: Option<TimedEvent>,
+    coming_starts: ComingStarts,
+    /// The root that follows the gap which has just been reported.
+    after_gap: Option<TimedEvent>,
 }
 
 impl Replays {
@@ -68,6 +80,7 @@ impl Replays {
             // The lane that is furthest behind begins.
             foreground: BTreeSet::from_iter(places).into_iter().map(replay).collect(),
             of_node: recent.iter().filter(|it| it.lane.is_none() && !is_alone).cloned().collect(),
+            coming_starts: ComingStarts::new(protocol, places),
             ..Self::default()
         }
     }
@@ -79,6 +92,22 @@ impl Replays {
 
     /// The next event, replayed or live. The proofs that have to be left out are added to `owed`.
     pub(crate) async fn next(
+        &mut self,
+        live: &mut Feed,
+        owed: &mut BTreeSet<(Slot, PublicKey)>,
+    ) -> Result<TimedEvent, Error> {
+        if let Some(timed) = self.after_gap.take() {
+            return Ok(timed);
+        }
+        let timed = self.next_in_turn(live, owed).await?;
+        if let Err(gap) = self.coming_starts.check(&timed) {
+            self.after_gap = Some(timed);
+            return Err(gap);
+        }
+        Ok(timed)
+    }
+
+    async fn next_in_turn(
         &mut self,
         live: &mut Feed,
         owed: &mut BTreeSet<(Slot, PublicKey)>,

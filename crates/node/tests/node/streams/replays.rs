@@ -102,6 +102,36 @@ fn a_subscriber_is_told_if_the_nodes_start_leaves_a_gap_after_its_root() {
     });
 }
 
+// Bug 1234.
+#[test]
+fn a_subscriber_is_told_of_that_gap_also_if_the_start_comes_after_it_has_subscribed() {
+    for is_held in [false, true] {
+        let (_rig, node) = under_consensus(1);
+        run(async {
+            let [early, parent] = [0, 5].map(|slot| BlockRef::made_up(Slot(slot), 0));
+            node.allow_signing_from(Slot(0)).await?;
+            open(&node, [9]).await?;
+            let publish = async || node.publish(Slot(9), Some(parent), vec![1]).await;
+            let held = if is_held { Some(publish().await?) } else { None };
+            let from = async |slot| node.subscribe(Some(Slot(slot))).await;
+            let behind =
+                [(4, from(4).await?), (0, node.subscribe_from_cut(&[Some(early.id)]).await?)];
+            let whole = [from(0).await?, from(5).await?, from(9).await?];
+            let start = if let Some(held) = held { held } else { publish().await? };
+            node.start_from(start).await?;
+            for (slot, mut events) in behind {
+                let gap = Error::BeforeStart { slot: Slot(slot), start };
+                assert_eq!(until(&mut events, &Event::Rooted(start)).await.err(), Some(gap));
+                assert_eq!(events.next().await?.event, Event::Rooted(start));
+            }
+            for mut events in whole {
+                until(&mut events, &Event::Rooted(start)).await?;
+            }
+            Ok(())
+        });
+    }
+}
+
 // Bug 721.
 #[test]
 fn the_lanes_of_a_replay_take_turns() {
