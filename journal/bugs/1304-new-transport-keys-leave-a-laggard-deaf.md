@@ -1,0 +1,12 @@
+# 1304. New transport keys leave a laggard deaf (open)
+
+**Seen** on real processes, by an independent test of the core. Slots follow consensus, and an epoch replaces the transport keys of a validator's three peers.
+The validator has that epoch, but is cut off for about a second as it begins. It heard no vote in the next 27 s, while it said that it was ready and gave no warning.
+Its engine, whose only network is Kestrel, stayed in view 7 as the others reached 149.
+
+**Cause.** A node takes datagrams only under the transport keys of its running epoch (`Cluster::with_transport_keys_at` in `crates/link/src/cluster/mod.rs`).
+That changes when its engine opens a slot of the next epoch, which waits for the votes. This is [bug 1032](1032-a-late-mover-stayed-deaf.md) with keys in place of a port.
+
+**Fix.** None yet.
+
+**Test.** `just bugs -k 1304` is expected to fail.
