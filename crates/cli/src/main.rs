@@ -120,12 +120,8 @@ fn main() -> ExitCode {
 
 fn complain(error: anyhow::Error) -> ExitCode {
     if let Some(status) = error.downcast_ref::<kestrel_api::Status>() {
-        let source = std::error::Error::source(status);
-        if error.is::<client::NotConnected>()
-            || source.is_some_and(|it| {
-                it.is::<client::OtherSlot>() || it.is::<tokio::time::error::Elapsed>()
-            })
-        {
+        // A node's own answer never has a source.
+        if error.is::<client::NotConnected>() || std::error::Error::source(status).is_some() {
             say!("error: {}", status.message());
             return ExitCode::from(2);
         }

@@ -23,6 +23,11 @@ impl Follow {
         self.trust.begin(now);
     }
 
+    /// Whether the node trusts some upstreams, and none of those answers with its pinned key.
+    pub fn trusts_in_vain(&self, now: Time) -> bool {
+        self.upstreams.trusts_any() && self.upstreams.trusted(now).next().is_none()
+    }
+
     /// The next thing that a trusted upstream has decided. Drain these after each message.
     pub fn poll(&mut self) -> Option<Told> {
         self.told.pop_front()

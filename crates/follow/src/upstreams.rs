@@ -219,6 +219,10 @@ impl Upstreams {
         self.named[number].is_trusted
     }
 
+    pub(crate) fn trusts_any(&self) -> bool {
+        self.named.iter().any(|it| it.is_trusted)
+    }
+
     /// The trusted upstreams that answer.
     pub(crate) fn trusted(&self, now: Time) -> impl Iterator<Item = ValidatorIndex> {
         let answering =

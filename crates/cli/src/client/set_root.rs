@@ -68,6 +68,10 @@ pub async fn run(args: Args) -> Outcome {
     let root = Vec::from_iter(tips.iter().copied().map(or_genesis)).join(" ");
     // The subscription comes first, so that it cannot miss the outcome.
     let events = deadline.call(client.subscribe(None)).await?;
+    // No event follows for a tip that its lane's root has reached: the node either has it rooted or refuses the cut.
+    let lanes = deadline.call(client.status()).await?.lanes;
+    let ahead = tips.iter().zip(&lanes).filter(|(tip, lane)| **tip > lane.root);
+    let awaited = Vec::from_iter(ahead.filter_map(|(tip, _)| tip.map(|tip| tip.id)));
     let is_rooted = match (args.start, args.last) {
         (true, _) => deadline.call(client.start_from_cut(&cut)).await?,
         (_, true) => deadline.call(client.set_last_cut(&cut)).await?,
@@ -79,7 +83,8 @@ pub async fn run(args: Args) -> Outcome {
             return Ok(ExitCode::SUCCESS);
         }
         let outcome =
-            timeout(Duration::from_secs(args.wait.into()), rooted(&client, events, &cut)).await;
+            timeout(Duration::from_secs(args.wait.into()), rooted(&client, events, &cut, awaited))
+                .await;
         outcome.map_err(|_| still_asking(&root, args.wait))??;
     }
     confirm!("rooted {root}");
@@ -90,14 +95,8 @@ async fn rooted(
     client: &Client,
     mut events: Subscription,
     cut: &[Option<BlockId>],
+    mut awaited: Vec<BlockId>,
 ) -> Result<(), Status> {
-    // No event follows for a tip that was rooted before the call.
-    let mut awaited = Vec::new();
-    for &id in cut.iter().flatten() {
-        if !client.block_by_id(id).await.is_ok_and(|block| block.rooted) {
-            awaited.push(id);
-        }
-    }
     while !awaited.is_empty() {
         let event = match events.next().await {
             // A long chain that connects at once cuts off even the fastest subscriber.

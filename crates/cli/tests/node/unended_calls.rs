@@ -8,7 +8,7 @@ use kestrel_api::Code;
 use kestrel_api::client::{Event, made_no_block};
 use kestrel_api::proto::publish_request::{Begin, Part};
 use kestrel_api::proto::{Nothing, PublishRequest, turbine_client::TurbineClient};
-use kestrel_node::{BlockRef, Slot};
+use kestrel_node::{BlockRef, NotReady, Slot};
 use rustix::process::Signal;
 use tokio::time::timeout;
 use tokio_stream::StreamExt;
@@ -88,6 +88,23 @@ async fn a_commands_wait_ends_although_its_node_is_paused() {
     for (wait, code) in waits.into_iter().zip([1, 2, 2]) {
         patiently(wait).await.unwrap().says(code, "the node does not answer");
     }
+}
+
+// Bug 1324.
+#[tokio::test]
+async fn a_command_whose_node_dies_under_it_does_not_say_that_the_node_refused() {
+    let (mut net, clients) = Devnet::with_options(1, "--nodes 1 --consensus-slots").launch().await;
+    let unknown = format!("{}{}", "01".repeat(24), "00".repeat(8));
+    let mut command =
+        net.command(&format!("set-root {unknown} --wait 120 --config node-0/node.toml"));
+    let wait = tokio::task::spawn_blocking(move || Ran::of(&mut command));
+    eventually(async || {
+        let why = clients[0].status().await.unwrap().not_ready;
+        (why == Some(NotReady::Behind)).then_some(())
+    })
+    .await;
+    net.signal(0, Signal::KILL);
+    patiently(wait).await.unwrap().says(2, "error");
 }
 
 #[tokio::test]

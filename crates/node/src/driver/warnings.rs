@@ -126,14 +126,16 @@ impl Warnings {
     pub(super) fn note_upstreams(&mut self, now: Time, protocol: &Protocol) {
         let since = self.unanswered_since.unwrap_or(now);
         let Some(warning) = self.if_due(now, Fault::SilentUpstreams) else { return };
-        let is_unanswered = protocol.follows_in_vain();
+        let is_unanswered = protocol.follows_in_vain() || protocol.trusts_in_vain();
         if !is_unanswered {
             warning.ends = now;
         } else if now >= since + SILENCE {
             let key = protocol.follower_key();
+            let which = if protocol.follows_in_vain() { "upstream" } else { "trusted upstream" };
             let text = format!(
-                "no upstream answers; check that one runs at its address, with this cluster's validator \
-                 file and wire format {WIRE_VERSION}, and that its [feed] allows the key {key}"
+                "no {which} answers; check that one runs at its address, with this cluster's validator \
+                 file and wire format {WIRE_VERSION}, that a key before its @ is its transport key, and that \
+                 its [feed] allows the key {key}"
             );
             warning.raise(now, text);
         }

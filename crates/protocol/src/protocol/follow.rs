@@ -68,6 +68,11 @@ impl Protocol {
         self.link.out.is_following() && self.feed_status().upstreams_answering == 0
     }
 
+    /// Whether the node takes its roots from upstreams, and none of those answers with its pinned key.
+    pub fn trusts_in_vain(&self) -> bool {
+        self.follow.trusts_in_vain(self.link.env.now)
+    }
+
     /// The key by which upstreams know this node.
     pub fn follower_key(&self) -> PublicKey {
         self.follow.key()

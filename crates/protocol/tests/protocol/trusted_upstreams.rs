@@ -179,6 +179,25 @@ fn nothing_is_taken_from_an_upstream_that_is_not_trusted_or_has_another_key() {
     assert_eq!(net.readiness(node), Err(NotReady::NoUpstreamRoot));
 }
 
+// Bug 1323.
+#[test]
+fn a_follower_knows_that_no_trusted_upstream_answers_although_another_feeds_it() {
+    let mut net = net_on(ScheduleKind::Clock);
+    let node = follower(&mut net, &[]);
+    name_upstreams(&mut net, node, &[1]);
+    for (pinned, is_in_vain) in [(None, false), (Some(99), true), (Some(UPSTREAM), false)] {
+        if let Some(pinned) = pinned {
+            net.with(node, |protocol, now| {
+                let number = protocol.add_trusted_upstream(now, key(pinned).public());
+                protocol.locate_upstream(now, number, vec![address(UPSTREAM)]);
+            });
+        }
+        net.run(3000);
+        assert!(!net.nodes[node].protocol.follows_in_vain());
+        assert_eq!(net.nodes[node].protocol.trusts_in_vain(), is_in_vain);
+    }
+}
+
 #[test]
 fn an_upstream_on_an_old_or_empty_disk_gives_no_root_until_the_one_that_it_was_given_is_on_that_disk()
  {
