@@ -1,6 +1,6 @@
-"""1323. A follower that is set up by the guide never hears a trusted upstream with a remote signer, and warns of nothing.
+"""1323. A follower that pins the signing key of a trusted upstream never hears it, and warns of nothing.
 
-The guide takes the upstream's key from `kestrel status`. The follower also has another upstream, as `kestrel init` gives it.
+That is the key that `kestrel status` shows. The follower also has another upstream, as `kestrel init` gives it.
 With --control the follower names the transport key, from the validator file.
 """
 
