@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
-use kestrel_shred::{Lane, Slot};
+use kestrel_shred::{EquivocationProof, Lane, Slot};
 
 use crate::format::codec::{fields, via};
 
@@ -30,6 +30,17 @@ impl Table {
 
     pub fn key(self, slot: Slot, id: [u8; 32]) -> Key {
         Key { table: self, slot, lane: 0, id }
+    }
+
+    /// Whether `value` says more than `other`, which has the same key. A shred has its header in it. A weak proof is
+    /// the longer kind, but its signer may have made it of two shreds of one version.
+    pub fn prefers(self, value: &[u8], other: &[u8]) -> bool {
+        let is_strong = |bytes| EquivocationProof::from_bytes(bytes).is_ok_and(|it| !it.is_weak());
+        match self {
+            Self::Evidence => value.len() > other.len(),
+            Self::Proofs => is_strong(value) && !is_strong(other),
+            _ => false,
+        }
     }
 
     /// Every key of these slots.

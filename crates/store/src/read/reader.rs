@@ -236,7 +236,7 @@ impl Reader {
         Ok(rooted.filter(|link| link.info.block == block))
     }
 
-    fn value(&self, key: Key) -> Result<Option<Bytes>> {
+    pub(crate) fn value(&self, key: Key) -> Result<Option<Bytes>> {
         Ok(self.shared.entries(key..=key, Want::Last(1))?.pop().map(|(_, value)| value))
     }
 

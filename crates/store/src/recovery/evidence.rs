@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kestrel_shred::{BlockRef, SetId};
+use kestrel_shred::{BlockRef, SetId, Slot};
 
 use crate::format::entry::{Entry, Table};
 use crate::format::record::Record;
@@ -14,6 +14,8 @@ pub struct Evidence {
     entries: Entries,
     /// The sets of their forks.
     forks: BTreeMap<BlockRef, Vec<SetId>>,
+    /// The slots that were rooted after their leaders had been noted.
+    rooted: BTreeSet<Slot>,
 }
 
 impl Evidence {
@@ -23,8 +25,7 @@ impl Evidence {
                 if matches!(key.table, Table::Evidence | Table::Notes | Table::Proofs) =>
             {
                 let held = self.entries.entry(*key).or_default();
-                // A shred has its header in it, and so is not replaced by that.
-                if held.len() <= value.len() {
+                if !key.table.prefers(held, value) {
                     *held = value.to_vec().into();
                 }
             }
@@ -33,6 +34,9 @@ impl Evidence {
             }
             Record::Dropped(_, what) => _ = what.block().map(|it| self.forks.remove(&it)),
             Record::Root(block) | Record::Start(block) | Record::Extend(block) => {
+                if self.entries.contains_key(&Table::Notes.key(block.slot, [0; 32])) {
+                    self.rooted.insert(block.slot);
+                }
                 let sets = self.forks.remove(block).unwrap_or_default();
                 let keys = Table::Evidence.keys(block.slot..=block.slot);
                 if self.entries.range(keys.clone()).all(|(key, _)| sets.contains(&SetId(key.id))) {
@@ -43,10 +47,11 @@ impl Evidence {
         }
     }
 
-    /// A note is of use only beside a proof or a witness.
+    /// A rooted block says who led its slot. The note stays beside a proof or a witness, since that block may be lost.
     pub fn into_entries(self) -> impl Iterator<Item = Entry> {
-        let others = self.entries.keys().filter(|key| key.table != Table::Notes);
-        let slots = BTreeSet::from_iter(others.map(|key| key.slot));
-        self.entries.into_iter().filter(move |(key, _)| slots.contains(&key.slot))
+        let Self { entries, rooted: mut needless, .. } = self;
+        let others = entries.keys().filter(|key| key.table != Table::Notes);
+        others.for_each(|key| _ = needless.remove(&key.slot));
+        entries.into_iter().filter(move |(key, _)| !needless.contains(&key.slot))
     }
 }

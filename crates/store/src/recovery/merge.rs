@@ -14,7 +14,6 @@ use crate::format::entry::{Entry, Table};
 use crate::format::epoch::StoredEpoch;
 use crate::format::record::{Ends, Fork, Link, Record};
 use crate::format::segment::{Extent, Position};
-use crate::read::lookup::Want;
 use crate::read::reader::Reader;
 use crate::state::State;
 
@@ -59,6 +58,13 @@ impl Merger {
             // It was fetched again, while the segment that had it was away.
             Record::Block(it) if self.reader.is_rooted(it.info.block)? => Record::Mended(it),
             Record::Fork(it) if self.reader.link(it.link.info.block)?.is_some() => return Ok(()),
+            // It was adopted while the segment that had the better one was away.
+            Record::Entry(key, proof)
+                if key.table == Table::Proofs
+                    && self.reader.value(key)?.is_some_and(|it| key.table.prefers(&it, &proof)) =>
+            {
+                return Ok(());
+            }
             Record::Start(block) => return self.start(block),
             record => record,
         };
@@ -109,10 +115,8 @@ impl Merger {
 
     /// Adds an entry, unless the index has one with its key that says as much. Returns whether it did.
     pub fn add_entry(&mut self, (key, value): Entry) -> Result<bool> {
-        match self.reader.shared.entries(key..=key, Want::Last(1))?.pop() {
-            Some((_, held)) if key.table != Table::Evidence || held.len() >= value.len() => {
-                Ok(false)
-            }
+        match self.reader.value(key)? {
+            Some(held) if !key.table.prefers(&value, &held) => Ok(false),
             _ => self.add(Record::Entry(key, value)).map(|()| true),
         }
     }

@@ -1,6 +1,7 @@
 //! A store with an archive and a limit.
 
 mod backups;
+mod evidence;
 mod full_disk;
 mod identity;
 mod moving;

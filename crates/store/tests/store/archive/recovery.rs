@@ -37,7 +37,7 @@ fn recover_with(
     Ok(disk.machine().image.after_power_cut(0))
 }
 
-fn recovered(rig: &Rig) -> Rig {
+pub fn recovered(rig: &Rig) -> Rig {
     rig.restart_on(recover(rig, &rig.archive, true).unwrap())
 }
 
