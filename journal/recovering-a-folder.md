@@ -15,7 +15,7 @@ No option below was timed.
 | A file and an object have one number. | If their frames agree, the file is completed from the object. | Either alone may lack what the other has. |
 | The folder has parted from the archive's line. | Its blocks and roots are written anew, through the store's own writer. | Changing to that line costs no copying, but loses the folder's own blocks, so it would need the same import. |
 | A rooted block is in no source. | The root goes back, and later blocks stay as forks. | Keeping the root would leave the blocks before the gap outside the chain, where a node prunes them. |
-| An object before a sound checkpoint may be damaged. | Only `archive adopt` and `inspect --verify` read it. | Reading all in each recovery would make correcting a validator file take as long as downloading the history. |
+| An object before a sound checkpoint may be damaged. | Only `archive adopt` and `inspect --verify` read it, unless the index says that it has a later copy of a block. | Reading all in each recovery would make correcting a validator file take as long as downloading the history. |
 | The index is ahead of the log. | Its later blocks are left to catching up. | Rooting them was tried. Their bytes were never in the copy. |
 
 ## The search
@@ -31,7 +31,6 @@ Its disks also drew the names of files without the seed, so a seed could pass or
 ## What failed
 
 - The first fixes brought three new bugs (956 to 958), and missed three ways to the old ones (950, 952 and 955). The search has no files that come back, and does not compare notes.
-- The seeds 0 to 2,000 found bugs 1130 to 1132, 1135 and 1136, and CI now runs seeds for each. Four still fail, and the checks do not excuse them. None removes a block.
-  - 1194 and, probably, 1862: [bug 1137](bugs/1137-recover-trusts-covered-objects.md).
-  - 1003: Every record of a late joiner's first block is lost, so its later blocks stay forks. The search does not store the client's start, by which a node's would be rooted.
-  - 1261: A gap parts a chain in two. With more input the later part is the rooted one, and a chain cannot have both.
+- The seeds 0 to 2,000 found bugs 1130 to 1132, 1135 and 1136, and CI now runs seeds for each. Three more were bugs 1137, 1390 and 1391. Two of those had been explained away unread, and wrongly.
+- Seed 1261 still fails, and the check does not excuse it. Block 2 is in no source. The archive alone gives the chain of block 1, and with the folder it is that from 3 to 82, with 1 held beside it.
+  The check wants both rooted, and a chain has no gaps. Meeting it would mean giving up the later root.

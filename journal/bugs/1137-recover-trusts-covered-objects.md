@@ -1,8 +1,10 @@
-# Bug 1137: `recover` trusts the objects that its checkpoint covers (open)
+# Bug 1137: `recover` trusted the objects that its checkpoint covers
 
-- **Found by:** the search through restored backups, at seeds 1194 and, probably, 1862.
-- **How it showed:** A block that was stored twice reads as damaged after a recovery, although its earlier copy is sound. Nothing is removed, and `archive adopt` finds that copy.
-- **Cause:** Unless it knows of a loss, a recovery reads no object before a sound checkpoint.
-- **Fix:** The fix of bug 1132 covers known losses. Reading every object would end this, but each restore would then download the whole history. The index does not say which blocks have an earlier copy, so a cheap check needs a new format.
-- **Test:** `a_recovery_makes_up_for_a_damaged_object_that_the_checkpoint_covers` is expected to fail.
-- **Cost:** None.
+- **Found by:** the search through restored backups, at seed 1194.
+- **How it showed:** A block that was stored twice read as damaged after a recovery, although its earlier copy was sound. Nothing was removed, and `archive adopt` found that copy.
+- **Cause:** Unless it knew of a loss, a recovery read no object before a sound checkpoint.
+- **Fix:** The index marks each segment in which a block was mended, or was stored again after being dropped. A recovery reads the blocks of those segments, and starts again
+  from the first segment if one is damaged. The mark is an entry that `f09f8360` never looks up, so the format stays. Reading every object needs no mark, but each restore would then download the whole history.
+- **What is left:** An index that an earlier release wrote has no marks, until a recovery rebuilds it. A drop is remembered only for the next 4,096.
+- **Test:** `a_recovery_makes_up_for_a_damaged_object_that_the_checkpoint_covers`, which was expected to fail before.
+- **Cost:** 48 bytes of the index for each such segment, whose blocks every recovery reads. Each completed block is looked for among those drops.

@@ -14,7 +14,7 @@ use crate::archive::object::{self, Note, Object, ObjectId};
 use crate::error::{Error, Result};
 use crate::format::folder::Folder;
 use crate::io::archive::Archive;
-use crate::io::buffer::PAGE;
+use crate::io::buffer::SECTOR;
 
 /// What has been done with the archive since the store was opened.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -103,7 +103,8 @@ impl Visit<'_> {
         Ok(self.get(&name, range)?.unwrap_or_default())
     }
 
-    /// The same for an object that was listed, with zeros in the place of each page that has a bad sector.
+    /// The same for an object that was listed, with zeros in the place of each bad sector. The rest of its page may
+    /// have whole blocks.
     pub fn read_around_bad_sectors(
         &self,
         note: Note,
@@ -114,9 +115,9 @@ impl Visit<'_> {
         match self.unless_bad_sector(|| self.archive.get(&name, range.clone()))? {
             Some(Some(bytes)) => Ok(bytes),
             Some(None) => self.read(note, id, range),
-            None if len <= PAGE as u64 => Ok(vec![0; len as usize].into()),
+            None if len <= SECTOR as u64 => Ok(vec![0; len as usize].into()),
             None => {
-                let middle = range.start + (len / 2).next_multiple_of(PAGE as u64);
+                let middle = range.start + (len / 2).next_multiple_of(SECTOR as u64);
                 let read = |half| self.read_around_bad_sectors(note, id, half);
                 Ok([read(range.start..middle)?, read(middle..range.end)?].concat().into())
             }
@@ -133,6 +134,13 @@ impl Visit<'_> {
             Ok(object::digest(hasher.finalize()))
         })?;
         Ok(digest == Some(id.digest))
+    }
+
+    /// The bytes of an object's tables, if the whole object is sound.
+    pub fn tables(&self, id: ObjectId) -> Result<Option<Bytes>> {
+        let whole = self.get(&self.link.name_of(id), 0..2 * u64::from(id.len))?;
+        let sound = whole.filter(|it| object::digest(blake3::hash(it)) == id.digest);
+        Ok(sound.and_then(|it| Some(it.slice_ref(it.get(id.len as usize..)?))))
     }
 
     /// Whether the archive of `note` has lost this object, or has damaged it.

@@ -20,7 +20,8 @@ pub enum Table {
     Proofs,
     /// The keys of `Proofs` with no value, so that a start reads no proof.
     Accused,
-    /// By a segment's number in place of a slot, with an id of zeros: its object in the archive.
+    /// By a segment's number in place of a slot, with an id of zeros: its object in the archive. With
+    /// [`HAS_LATER_COPIES`], and no value: that some block in it has an earlier copy.
     Segments,
 }
 
@@ -49,6 +50,9 @@ impl Table {
     }
 }
 via!(Table, u8, |it| *it as u8, |number| Self::ALL.get(usize::from(number)).copied());
+
+/// See [`Table::Segments`].
+pub const HAS_LATER_COPIES: [u8; 32] = [1; 32];
 
 pub const ALL_SLOTS: RangeInclusive<Slot> = Slot(0)..=Slot(u64::MAX);
 

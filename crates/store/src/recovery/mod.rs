@@ -7,7 +7,9 @@
 
 mod complete;
 mod evidence;
+mod freed;
 mod import;
+mod later_copies;
 mod lineage;
 mod merge;
 mod replay;
@@ -149,9 +151,12 @@ impl Recovery {
         let mut offer = work.run(plan, adopts, &mut progress)?;
         // The objects that were skipped may have earlier copies of what is lost. If one of them is lost, others may be damaged.
         let first_lost = work.reader.shared.state.lock().lost.first().copied();
-        if let Some(first_lost) = first_lost.filter(|_| skipped > 0) {
+        let has_skipped_loss = skipped > 0
+            && (first_lost.is_some_and(|it| it < skipped)
+                || later_copies::any_is_damaged(&work.reader, skipped)?);
+        if has_skipped_loss || first_lost.is_some() && skipped > 0 {
             work.stock = work.stock.taken_again()?;
-            if first_lost < skipped || work.stock.base()?.segment == 0 {
+            if has_skipped_loss || work.stock.base()?.segment == 0 {
                 drop(work.keeper);
                 let (lock, plan) = (folder.lock()?, work.stock.plan_from(Checkpoint::default())?);
                 work = Rebuild::new(work.stock, lock, &plan, adopts);
@@ -269,7 +274,7 @@ impl Rebuild {
         }
         let is_index_ahead = replay.add_salvage()?;
         let offer = replay.add_other_copies()?;
-        replay.forget_freed_forks()?;
+        replay.settle_freed_forks()?;
         progress(segments.len(), segments.len());
         if adopts {
             (0..segments.end).try_for_each(|number| replay.check_object(number))?;

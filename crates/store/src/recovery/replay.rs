@@ -12,10 +12,10 @@ use crate::format::folder::{Folder, SEGMENTS};
 use crate::format::frame::Cursor;
 use crate::format::record::{Archived, Fork, Link, Record};
 use crate::format::segment::{Extent, Position, Source, Tag};
-use crate::io::buffer::PAGE;
 use crate::read::reader::Reader;
 use crate::read::replay::{Frame, Frames, ReadAhead, cut_at_torn_epoch};
 use crate::recovery::evidence::Evidence;
+use crate::recovery::freed::{Freed, is_hole};
 use crate::recovery::import::Offer;
 use crate::recovery::lineage::Objects;
 use crate::recovery::merge::Merger;
@@ -235,9 +235,13 @@ impl<'a> Replay<'a> {
     pub fn add_checkpoint(&mut self, checkpoint: Checkpoint) -> Result<()> {
         let parted = Vec::from_iter(checkpoint.records.iter().filter(|it| is_root(it)).cloned());
         let state = State::at(checkpoint, self.folder.identity.lanes);
-        let firsts = state.ends.values().filter_map(|ends| ends.start).map(|it| it.block);
-        let starts = firsts.flat_map(|it| [Record::Start(it), Record::Extend(it)]);
-        starts
+        let firsts = || state.ends.values().filter_map(|ends| ends.start);
+        // A chain's first block that no record has claimed was in a lost segment. In any of those it reads as damaged.
+        let lost = self.reader.shared.state.lock().lost.first().copied().map(Position::first_of);
+        let links = firsts().filter_map(|info| Some(Link { info, frame: lost? }));
+        links
+            .map(|link| Record::Fork(Fork { link, extents: vec![], sets: vec![] }))
+            .chain(firsts().flat_map(|it| [Record::Start(it.block), Record::Extend(it.block)]))
             .chain(beside_index(&state))
             .chain(parted)
             .chain(state.index.fresh.iter().map(|(&key, it)| Record::Entry(key, it.clone())))
@@ -251,7 +255,7 @@ impl<'a> Replay<'a> {
         let last_lost = self.reader.shared.state.lock().lost.last().copied();
         for Extent { start, len } in self.merger.lacking_epochs() {
             // A record that is lost may have replaced or forgotten the epoch.
-            if last_lost < Some(start.segment) || !self.is_hole(start, len as usize) {
+            if last_lost < Some(start.segment) || !is_hole(self.reader, start, len as usize) {
                 self.reader.shared.state.lock().lost.insert(start.segment);
             }
         }
@@ -276,36 +280,15 @@ impl<'a> Replay<'a> {
         Ok(has_news)
     }
 
-    /// Forgets the losing forks that end in holes, in sound segments. A prune has freed those, and its record is lost.
-    /// Damage and zeros in a block can look the same, so a fork that may yet be rooted stays.
-    pub fn forget_freed_forks(&mut self) -> Result<()> {
-        let state = &self.reader.shared.state;
-        let blocks = Vec::from_iter(state.lock().forks.keys().copied());
-        let mut losers = BTreeSet::new();
-        for block in blocks {
-            let Fork { link, extents, .. } = state.lock().forks[&block].clone();
-            let has_lost = state.lock().ends[block.slot].rules_out(link.info);
-            if !has_lost && !link.info.parent.is_some_and(|it| losers.contains(&it)) {
-                continue;
-            }
-            losers.insert(block);
-            // Its earlier segments may have moved before the prune.
-            let last = extents.last().map(|it| it.start.segment);
-            let mut in_last_segment = extents.iter().filter(|it| Some(it.start.segment) == last);
-            if extents.iter().all(|it| !state.lock().lost.contains(&it.start.segment))
-                && extents.last().is_some_and(|it| self.is_hole(it.start, PAGE))
-                && in_last_segment.all(|it| self.is_hole(it.start, it.len as usize))
-                && !self.is_readable(link)?
-            {
-                self.merger.add(Record::Torn(block))?;
-            }
-        }
-        Ok(())
-    }
-
-    fn is_hole(&self, start: Position, len: usize) -> bool {
-        let bytes = self.reader.with_archive().source.read_at(start.segment, start.range(len));
-        bytes.is_ok_and(|it| it.len() == len && it.iter().all(|&byte| byte == 0))
+    /// Deals with the forks that a prune has freed, whose record is lost.
+    pub fn settle_freed_forks(&mut self) -> Result<()> {
+        let (reader, objects, moved, files) =
+            (self.reader, self.objects, &self.plan.moved, &self.files[..]);
+        let freed = Freed { reader, objects, moved, files };
+        freed.forks()?.into_iter().try_for_each(|it| self.merger.add(Record::Torn(it)))?;
+        // The archiver then stores the file anew, and does not give it up for that object.
+        let mut lacking = freed.objects()?.into_iter().map(|it| Object { is_sound: false, ..it });
+        lacking.try_for_each(|it| self.merger.add(it.record()))
     }
 
     /// In a copy of a running node the index may be ahead of the log. The node gets those blocks by catching up.

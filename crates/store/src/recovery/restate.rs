@@ -80,7 +80,8 @@ pub fn beside_index(state: &State) -> Vec<Record> {
     records
 }
 
-fn for_each_entry(
+/// Gives `work` each entry of a table and a lane, in order.
+pub fn for_each_entry(
     shared: &Shared,
     table: Table,
     lane: Lane,

@@ -321,7 +321,18 @@ fn the_log_is_told_what_only_a_later_index_knew() {
 
 // Bug 1137.
 #[test]
-#[should_panic(expected = "lacks blocks")]
 fn a_recovery_makes_up_for_a_damaged_object_that_the_checkpoint_covers() {
     search(1194..1195);
+}
+
+// Bug 1390.
+#[test]
+fn a_bad_sector_in_an_object_costs_no_block_in_the_rest_of_its_page() {
+    search(1862..1863);
+}
+
+// Bug 1391.
+#[test]
+fn a_late_joiner_keeps_its_chain_if_only_the_checkpoint_knows_its_first_block() {
+    search(1003..1004);
 }

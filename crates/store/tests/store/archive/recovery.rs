@@ -350,7 +350,6 @@ fn a_backup_still_opens_if_its_disk_has_no_room_for_the_rest_of_its_last_segment
 
 // Bug 1079.
 #[test]
-#[should_panic(expected = "NotHeld")]
 fn a_freed_fork_is_not_held_although_the_root_that_pruned_it_is_lost_too() {
     let blocks = history();
     let (mut rig, fork) = (Rig::holding(&blocks[..5]), Block::new(7, Some(&blocks[4]), SET));
@@ -363,6 +362,26 @@ fn a_freed_fork_is_not_held_although_the_root_that_pruned_it_is_lost_too() {
     let found = rig.restart_on(recover(&rig, &rig.archive, false).unwrap());
     assert!(matches!(found.read(&fork), Err(Error::NotHeld(_))));
     found.assert_reads(&blocks[..20]);
+}
+
+// Bugs 1079 and 1230.
+#[test]
+fn a_fork_that_was_held_when_it_moved_as_zeros_is_damaged_and_not_forgotten() {
+    let blocks = history();
+    let (mut rig, fork) = (Rig::holding(&blocks[..5]), Block::new(99, Some(&blocks[4]), SET));
+    apply(&mut rig.frail.store, &fork.writes());
+    blocks[5..].iter().for_each(|it| apply(&mut rig.frail.store, &it.writes()));
+    let (file, at) = rig.reader.locate(fork.info.block).unwrap().remove(0);
+    rig.frail.disk.machine().image.edit(&file, |it| it[at.start as usize..at.end as usize].fill(0));
+    rig.settle();
+    for has_tables in [true, false] {
+        for name in rig.objects().into_iter().filter(|_| !has_tables) {
+            let len = name.split('-').nth(1).unwrap().parse().unwrap();
+            rig.archive.shelf().objects.get_mut(&name).unwrap().truncate(len);
+        }
+        let found = rig.restart_on(recover(&rig, &rig.archive, false).unwrap());
+        assert!(matches!(found.read(&fork), Err(Error::Damaged(_))));
+    }
 }
 
 // Bug 1076.
@@ -403,7 +422,6 @@ fn a_freed_epoch_does_not_make_its_segment_incomplete_if_the_record_of_that_is_l
 
 // Bug 1139.
 #[test]
-#[should_panic(expected = "Damaged")]
 fn a_fork_that_only_the_backup_has_whole_stays_readable_when_its_segment_moves_again() {
     let blocks = history();
     let (mut rig, fork) = (Rig::holding(&blocks[..5]), Block::new(99, Some(&blocks[4]), SET));
@@ -421,6 +439,7 @@ fn a_fork_that_only_the_backup_has_whole_stays_readable_when_its_segment_moves_a
     found.read(&fork).unwrap();
     found.settle();
     found.read(&fork).unwrap();
+    recovered(&found).read(&fork).unwrap();
 }
 
 // Bug 1140.
