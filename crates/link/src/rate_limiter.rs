@@ -59,6 +59,18 @@ impl Rate {
     }
 
     pub fn time_for(self, bytes: usize) -> Duration {
-        Duration::from_nanos(bytes as u64 * 8_000_000_000 / self.0.max(1))
+        let nanos = bytes as u128 * 8_000_000_000 / u128::from(self.0.max(1));
+        Duration::from_nanos(nanos.try_into().unwrap_or(u64::MAX))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    // Bug 1490.
+    #[test]
+    fn the_time_for_many_gigabytes_is_right() {
+        assert_eq!(Rate::mbit(1000).time_for(5_000_000_000), Duration::from_secs(40));
     }
 }

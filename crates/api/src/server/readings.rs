@@ -20,37 +20,56 @@ use crate::proto::GetBlockResponse;
 /// The places that a listener's connections share. Further calls wait for one.
 const SHARED_PLACES: usize = 256;
 
-/// They are refused once no call on a shared place has given a message for this long.
+/// They are refused once no call on a shared place, or on their connection's own, has given a message for this long.
 const STALLED_AFTER: Duration = Duration::from_secs(5);
 
 /// How many calls may read ahead. Each then holds 2 MiB more, so the others read a set at a time.
 const MAX_READING_AHEAD: usize = 8;
 
+/// Places for calls, and when a call on one of them last gave a message.
+struct Places {
+    free: Arc<Semaphore>,
+    moved_at: watch::Sender<Instant>,
+}
+
+impl Places {
+    fn new(count: usize) -> Arc<Self> {
+        let free = Arc::new(Semaphore::new(count));
+        Arc::new(Self { free, moved_at: watch::Sender::new(Instant::now()) })
+    }
+
+    async fn take(self: &Arc<Self>) -> Place {
+        let permit = self.free.clone().acquire_owned().await.expect("the places are never closed");
+        Place { _permit: permit, among: self.clone() }
+    }
+}
+
+struct Place {
+    _permit: OwnedSemaphorePermit,
+    among: Arc<Places>,
+}
+
 /// The readings of one listener.
 pub(super) struct Readings {
-    shared: Arc<Semaphore>,
+    shared: Arc<Places>,
     /// The place of each connection that has a reading.
-    own: Mutex<BTreeMap<ConnectionId, Arc<Semaphore>>>,
+    own: Mutex<BTreeMap<ConnectionId, Arc<Places>>>,
     ahead: Arc<Semaphore>,
-    moved_at: watch::Sender<Instant>,
 }
 
 /// One call's leave to read. Clones share it.
 #[derive(Clone)]
 pub(super) struct Reading {
-    _place: Option<Arc<OwnedSemaphorePermit>>,
+    place: Option<Arc<Place>>,
     ahead: Arc<Semaphore>,
-    /// It is present if the place is a shared one.
-    moved_at: Option<watch::Sender<Instant>>,
 }
 
 impl Default for Readings {
     fn default() -> Self {
         Self {
-            shared: Arc::new(Semaphore::new(SHARED_PLACES)),
+            shared: Places::new(SHARED_PLACES),
             own: Mutex::default(),
             ahead: Arc::new(Semaphore::new(MAX_READING_AHEAD)),
-            moved_at: watch::Sender::new(Instant::now()),
         }
     }
 }
@@ -59,33 +78,31 @@ impl Readings {
     /// Waits until there is a place for a `call`.
     pub(super) async fn begin(&self, call: &Extensions) -> Result<Reading, Status> {
         if call.get::<Arc<Held>>().is_some() {
-            return Ok(Reading {
-                _place: None,
-                ahead: Arc::new(Semaphore::new(1)),
-                moved_at: None,
-            });
+            return Ok(Reading { place: None, ahead: Arc::new(Semaphore::new(1)) });
         }
-        let (place, moved_at) = tokio::select! {
+        let own = self.place_of(connection_of(call));
+        let place = tokio::select! {
             biased;
-            Ok(place) = self.place_of(connection_of(call)).acquire_owned() => (place, None),
-            Ok(place) = self.shared.clone().acquire_owned() => (place, Some(self.moved_at.clone())),
-            () = self.stalled() => return Err(Status::resource_exhausted(format!(
-                "{SHARED_PLACES} calls of GetBlock or GetBlocks have been left unread; read or cancel them"
+            place = own.take() => place,
+            place = self.shared.take() => place,
+            () = self.stalled(&own) => return Err(Status::resource_exhausted(format!(
+                "{SHARED_PLACES} calls of GetBlock or GetBlocks have been left unread, or wait for the archive; \
+                 read or cancel them"
             ))),
         };
-        let reading = Reading { _place: Some(place.into()), ahead: self.ahead.clone(), moved_at };
+        let reading = Reading { place: Some(place.into()), ahead: self.ahead.clone() };
         reading.note_move();
         Ok(reading)
     }
 
-    fn place_of(&self, connection: ConnectionId) -> Arc<Semaphore> {
+    fn place_of(&self, connection: ConnectionId) -> Arc<Places> {
         let mut own = self.own.lock().expect("nothing panics under this lock");
         own.retain(|_, place| Arc::strong_count(place) > 1);
-        own.entry(connection).or_insert_with(|| Arc::new(Semaphore::new(1))).clone()
+        own.entry(connection).or_insert_with(|| Places::new(1)).clone()
     }
 
-    async fn stalled(&self) {
-        let due = || *self.moved_at.borrow() + STALLED_AFTER;
+    async fn stalled(&self, own: &Places) {
+        let due = || (*self.shared.moved_at.borrow()).max(*own.moved_at.borrow()) + STALLED_AFTER;
         loop {
             sleep_until(due()).await;
             if Instant::now() >= due() {
@@ -97,7 +114,7 @@ impl Readings {
 
 impl Reading {
     fn note_move(&self) {
-        self.moved_at.iter().for_each(|at| _ = at.send_replace(Instant::now()));
+        self.place.iter().for_each(|it| _ = it.among.moved_at.send_replace(Instant::now()));
     }
 
     /// The messages that give a stored block.

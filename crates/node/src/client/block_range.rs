@@ -72,13 +72,14 @@ fn look_up(
     ends_at_root: bool,
 ) -> Result<(Vec<BlockInfo>, Slot), Error> {
     let lanes = reader.lanes();
-    let is_later = |start: &BlockInfo| start.parent.is_some_and(|parent| from <= parent.slot);
     if last.is_some_and(|last| last < from) {
         return Ok((Vec::new(), from));
-    } else if let Some(start) = reader.start(lanes.lane_of(from)).filter(is_later) {
-        return Err(Error::BeforeStart { slot: from, start: start.block });
     }
     let mut found = reader.lane_chain(from, BLOCKS_PER_LOOKUP)?;
+    // The start can move at any moment, so only the answer itself shows whether it has left blocks out.
+    if let Some(start) = found.first().filter(|it| it.parent.is_some_and(|it| from <= it.slot)) {
+        return Err(Error::BeforeStart { slot: from, start: start.block });
+    }
     let Some(end) = found.last().map(|info| info.block.slot) else {
         return ends_at_root.then_some((found, from)).ok_or(Error::NotYetKnown(from));
     };
