@@ -1,6 +1,6 @@
 # 171: A node that its leader cannot reach needs repair
 
-Found by an independent tester of the fixes of late blocks, on real processes. This bug is much rarer now, but is still open: 2 of 60 fresh seeds are late, where 15 were.
+Found by an independent tester of the fixes of late blocks, on real processes. The first fix only made it much rarer: 2 of 60 fresh seeds were late, where 15 had been.
 
 ## How it showed
 
@@ -43,3 +43,7 @@ Of seeds 1 to 60:
 
 An independent tester saw no regression on real processes with 20 nodes and broken paths, and found the split test as strict. Runs with blocks of 2 MB were inconclusive: both builds failed
 on the overloaded machine, and the new one did somewhat worse in both pairs.
+
+## Outcome
+
+Closed since [partners replaced the later waves](../recovery.md), after which it no longer showed. `a_node_that_its_leader_cannot_reach_is_on_time_on_every_seed` now passes, and lost its mark in `2442f33e`. Its seeds were [cut from 400 to 30](../promises.md).

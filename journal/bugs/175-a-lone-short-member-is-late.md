@@ -1,4 +1,4 @@
-# 175. A member that alone misses much of a block is late on tight links (open)
+# 175. A member that alone misses much of a block is late on tight links
 
 ## How it showed
 
@@ -36,3 +36,7 @@ With no precedence, 9 were late at 400 Mbit/s, 6 at 460 and 3 at 500.
 
 So what keeps to bug 140's limit gained nothing, and none was kept. At 400 Mbit/s the next first waves leave about a twentieth of the link, and the first try put the leader up to 350 ms behind, which
 [spoils first waves](66-a-first-wave-starved-the-last-slots-later-waves.md). Left to try: send a lone recipient its round directly, which saves one hop's loss.
+
+## Outcome
+
+Closed since [partners replaced the later waves](../recovery.md), after which it no longer showed. `a_lone_member_that_is_short_is_on_time_on_links_that_the_next_first_wave_nearly_fills` now passes, and lost its mark in `9bade520`.

@@ -113,3 +113,7 @@ That review of the fixes of bugs 187, 189, 212, 229, 240 and 243 found bugs [258
 With 40% of reads failing during a prune, that tester saw 29 of 40 blocks lose a lower witness, though none its highest. That led to the fix of the prune above.
 
 An independent tester attacked the latest fixes of bugs 187 and 189 on real processes at `cccee4d`. It found the two changed tests as strict as before, with the new one beside them, and found bug 300.
+
+## Outcome
+
+Closed by [a witness of every set](../witnesses.md) (`6b106097`). `versions_meet_although_they_share_most_of_the_shorter_one` now passes. A full disk or a crash can still lose witnesses (bugs 86 and 709).

@@ -1,6 +1,6 @@
 # 207. Setting a slow clock takes a true launch back
 
-This bug is open. It is what is left of [bug 183](183-a-clock-step-takes-a-launch-back.md).
+This bug is what was left of [bug 183](183-a-clock-step-takes-a-launch-back.md).
 
 ## How it showed
 
@@ -35,3 +35,7 @@ None, since only the documents changed. They now say that any forward step can d
 ## Failed tries
 
 A launch was allowed to count for two more minutes after its end. The marked test then passed, and the other failed: the founders were ready without the final block. Any slack brings that back for the moments that it covers.
+
+## Outcome
+
+Closed by [ready and current](../ready-and-current.md) (`bdfdbdbe`), which gave "ready" a narrower meaning. `a_cluster_that_was_launched_on_slow_clocks_is_ready_once_those_are_set` now passes.

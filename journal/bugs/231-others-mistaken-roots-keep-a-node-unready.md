@@ -1,4 +1,4 @@
-# 231. Other nodes' mistaken roots keep a node unready (open)
+# 231. Other nodes' mistaken roots keep a node unready
 
 ## How it showed
 
@@ -27,3 +27,7 @@ None.
 The second fix of bug 29 at first counted such a peer. `a_node_that_lacks_the_root_after_losing_its_disk_is_no_evidence_for_one_that_was_cut_off` shows the wrong answer that followed.
 
 The searches at `dce9fa4` met it four times: seeds 890003538, 890016155 and 890019625 of the explorer, in which restarted nodes were given roots that nobody has, and seed 900005701 of `sim --explore`, in which six of fourteen nodes restarted before any root, the others were cut off by loss, and nobody said that no block was final. The last is read from its record, which does not give the reason for not being ready. No checker was given an excuse for them.
+
+## Outcome
+
+Closed by [ready and current](../ready-and-current.md) (`bdfdbdbe`), which gave "ready" a narrower meaning. `nodes_that_are_given_the_right_root_are_ready_although_others_are_given_a_wrong_one` now passes.

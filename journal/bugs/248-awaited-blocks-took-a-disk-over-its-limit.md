@@ -1,4 +1,4 @@
-# 248. Awaited blocks took a disk over its limit (fixed in part)
+# 248. Awaited blocks took a disk over its limit
 
 ## How it showed
 
@@ -36,3 +36,7 @@ None. Counting the requests that are on their way was not built: blocks that nob
 
 An independent tester ran the case on real processes at `f828896`, before the fix and after it, and found the tests as strict as before.
 The disk still reached 5.5 times its limit, as it did before the fix. That is [bug 267](267-awaited-blocks-that-connect-take-a-disk-over-its-limit.md). The same review found bug 266, which follows from the fix of bug 242.
+
+## Outcome
+
+Closed with bug 267, by [letting the store set the pace](../the-store-sets-the-pace.md) (`6740dc3b`). `a_node_catches_up_within_its_limit_although_its_client_awaits_the_old_blocks` now passes.

@@ -1,4 +1,4 @@
-# 249. The first block after a cut needed repair (fixed in part)
+# 249. The first block after a cut needed repair
 
 ## How it showed
 
@@ -42,3 +42,7 @@ Answering a probe that is not fresh would bring bug 63 back.
 
 An independent tester ran the case on real processes at `f828896`, before the fix and after it, and found the tests as strict as before.
 The same review found bug 266 and [bug 267](267-awaited-blocks-that-connect-take-a-disk-over-its-limit.md). Neither follows from this fix.
+
+## Outcome
+
+Closed since [partners replaced the later waves](../recovery.md), after which it no longer showed. `a_member_that_must_tell_its_clock_after_a_cut_is_on_time_however_far_away_it_is` now passes, and lost its mark in `b5c9cd81`.

@@ -1,6 +1,6 @@
 # 257. Under a third of the stake kept a node with a full disk ready
 
-Fixed in part. What is left is in the README's known issues.
+It was at first fixed only in part.
 
 ## How it showed
 
@@ -48,3 +48,7 @@ One block that is withheld after a short fault would do that for as long as over
 ## Review
 
 An independent tester attacked the fixes of bugs 255 to 259 on real processes at `2a76513`, and found the changed tests as strict as before. It found bugs 268 and 269.
+
+## Outcome
+
+Closed by [ready and current](../ready-and-current.md) (`bdfdbdbe`), which gave "ready" a narrower meaning. The marked test was replaced by `a_node_that_failed_to_store_a_final_block_is_not_made_current_by_a_later_fork`, which passes.

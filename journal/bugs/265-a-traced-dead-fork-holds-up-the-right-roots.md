@@ -1,4 +1,4 @@
-# 265. A dead fork that has been traced holds up every right root (fixed in part)
+# 265. A dead fork that has been traced holds up every right root
 
 ## How it showed
 
@@ -43,3 +43,7 @@ The first rule alone, which is one line, brought back a part of [bug 261](261-sp
 `unserved_slot` was then unset for 53, 112, 239 and 19 of 1,200 s, at 10, 20, 40 and 100 Mbit/s. With the second rule it is never unset, as before.
 
 An independent tester attacked the first fix on real processes at `6d7f5f9`, and found bug 308.
+
+## Outcome
+
+Closed by [fetching one chain of named roots](../one-chain-of-roots.md) (`fa7b26ff`). `a_right_root_is_rooted_behind_a_dead_fork_on_a_full_disk` and `a_right_root_is_rooted_behind_a_long_dead_fork_of_large_blocks_on_a_slow_link` now pass.

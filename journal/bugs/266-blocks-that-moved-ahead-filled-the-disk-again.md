@@ -1,6 +1,6 @@
 # 266. Blocks that had moved ahead filled the disk again
 
-Fixed in part. It breaks P73, and follows from the fix of [bug 242](242-a-disk-filled-while-the-index-was-rebuilt.md).
+It was at first fixed only in part. It broke P73, and followed from the fix of [bug 242](242-a-disk-filled-while-the-index-was-rebuilt.md).
 
 ## How it showed
 
@@ -54,3 +54,7 @@ None was built. Moving four blocks ahead for every four that are verified was re
 ## Review
 
 An independent tester reran the case on real processes at `0a78825`, checked the changed tests, attacked the fix, and found bug 275.
+
+## Outcome
+
+Obsolete since [the archive takes whole segments](../archive-of-segments.md), and no block moves ahead. Both marked tests were removed in `94145361`, so neither shows a fix.

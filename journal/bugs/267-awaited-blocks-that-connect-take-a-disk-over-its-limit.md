@@ -1,4 +1,4 @@
-# 267. Awaited blocks that connect take a disk over its limit (open)
+# 267. Awaited blocks that connect take a disk over its limit
 
 ## How it showed
 
@@ -65,3 +65,7 @@ A fix must let an awaited block pass a trail that does not move, so it needs a b
 
 A call could then take some 40 s, where it took 50 ms. Worse, an engine that syncs never caught up with a fast chain ([bug 307](307-a-syncing-engine-never-caught-up.md)).
 A disk over its limit loses nothing, so that was the worse bug. A fix must also let awaited blocks outrun the chain, whose pace such a node does not know.
+
+## Outcome
+
+Closed by [letting the store set the pace](../the-store-sets-the-pace.md) (`6740dc3b`). `a_node_catches_up_within_its_limit_although_its_client_awaits_the_old_blocks` now passes.

@@ -1,4 +1,4 @@
-# 273. Nodes with full disks stay unready after a restart (open)
+# 273. Nodes with full disks stay unready after a restart
 
 ## How it showed
 
@@ -24,3 +24,7 @@ None.
 ## Failed tries
 
 None. Judging the chain by its headers, without storing it, would tell a long chain from a short fork. It would not tell one final block from one that is not.
+
+## Outcome
+
+Closed by [ready and current](../ready-and-current.md) (`bdfdbdbe`), which gave "ready" a narrower meaning. `nodes_whose_disks_are_full_become_ready_after_a_restart_although_a_peer_has_one_more_fork` now passes.

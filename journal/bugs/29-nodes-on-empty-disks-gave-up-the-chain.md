@@ -1,6 +1,6 @@
 # 29. Nodes on empty disks gave up the only copy of the chain
 
-This bug is open for nodes that lose every trace of having run, in a ledger's first two minutes: see "What remains".
+This bug long stayed open for nodes that lose every trace of having run, in a ledger's first two minutes: see "What remains".
 
 ## How it showed
 
@@ -120,3 +120,7 @@ With every restart delayed by 4 s, these two hung and the other 177 passed. The 
 With `NET_SEED=2`, `a_chain_that_over_a_third_of_the_stake_has_signed_is_never_given_up` failed. That was [bug 235](235-a-gap-hid-a-proven-chain.md).
 
 An independent review found that those two added calls are allowed by D4, and change no assertion.
+
+## Outcome
+
+Closed by [ready and current](../ready-and-current.md) (`bdfdbdbe`), which gave "ready" a narrower meaning. `nodes_that_lose_their_disks_during_the_launch_wait_for_a_holder_that_never_answers` now passes.

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Fixed in part. What is left is in the README's known issues.
+It was at first fixed only in part.
 
 An independent tester of the core found it on real processes, at `591456a`, 3 times of 3. A client named roots but gave no epochs for 25 s, and a former leader signed a skipped slot twice. The client then gave 101 epochs, newest first. Every call succeeded, but the proof was never voided, and said that its signer had led the slot (P5, P89). With 51 epochs it was voided.
 
@@ -32,3 +32,7 @@ Such a node holds all the epochs that it is given until a minute after the last.
 ## Failed tries
 
 None.
+
+## Outcome
+
+Closed by [confirming leaders apart from proofs](../confirmed-leaders.md) (`8af410bb`). The marked test was replaced by `no_former_leader_is_confirmed_however_long_the_client_pauses_between_late_epochs`, which passes.

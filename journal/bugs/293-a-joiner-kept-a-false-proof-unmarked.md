@@ -1,6 +1,6 @@
 # 293. A joiner kept a false proof, unmarked, that had come before its start was named
 
-Fixed in part. What is left is in the README's known issues.
+It was at first fixed only in part.
 
 ## How it showed
 
@@ -32,3 +32,7 @@ A true proof that came so early gets the mark too.
 
 - Naming a start put the earlier proofs in doubt, and each was told again with the mark. The explorer objected in 16 of 600 seeds that a proof was told twice (P34).
 - `proof_voided` then came between the two. An independent tester lost true proofs that way ([303](303-a-second-start-deleted-proofs.md), [306](306-proofs-that-a-start-set-aside-never-came-back.md)), and found that a crash could still leave a false one unmarked ([304](304-a-crash-after-a-start-left-a-proof-unmarked.md)). That was undone, with its test.
+
+## Outcome
+
+Closed by [confirming leaders apart from proofs](../confirmed-leaders.md) (`8af410bb`). The marked test was replaced by `a_rooted_block_confirms_the_proof_against_its_signer_even_if_it_is_filled_in`, which passes.

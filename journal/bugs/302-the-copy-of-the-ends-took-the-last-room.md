@@ -1,4 +1,4 @@
-# 302. The copy of the chain's ends can take the last room of a full disk (open)
+# 302. The copy of the chain's ends can take the last room of a full disk
 
 ## How it showed
 
@@ -23,3 +23,7 @@ None.
 ## Failed tries
 
 None was built.
+
+## Outcome
+
+Obsolete since [the archive takes whole segments](../archive-of-segments.md), and `chain-ends` is gone. The marked test was removed in `94145361`, so it shows no fix. [The log](../log.md) has the tests of `full_disk` in its place.

@@ -1,4 +1,4 @@
-# 310. An engine that only names roots never catches up on a disk with a limit (open)
+# 310. An engine that only names roots never catches up on a disk with a limit
 
 ## How it showed
 
@@ -31,3 +31,7 @@ But a client that works through a backlog names roots as fast as a fast chain wo
 
 So both break P73 with an archive that is up and fast enough. Slot numbers do not give the pace either, since they may have gaps of any size.
 A fix needs to know which named roots are new. The peers' answers to polls could tell, but a hostile peer would then have a say in how full the disk gets. That was not built.
+
+## Outcome
+
+Closed by [letting the store set the pace](../the-store-sets-the-pace.md) (`6740dc3b`). `an_engine_that_only_names_roots_outruns_a_fast_chain_without_room` now passes.

@@ -1,4 +1,4 @@
-# 314. The right archive is refused after it loses the two blocks that moved last (open)
+# 314. The right archive is refused after it loses the two blocks that moved last
 
 ## How it showed
 
@@ -30,3 +30,7 @@ Here it keeps its blocks, writes nothing, and shows the fault.
 
 None was built. Asking for one of more than two blocks would bear more losses, but let every copy pass that lacks as many.
 A counter in the archive, written after each move, would tell a true snapshot from a loss. It is a new format, nodes that share an archive would each need one, and a copy that is made object by object can have the counter without the blocks.
+
+## Outcome
+
+Closed by [a receipt after each move](../archive-of-segments.md#bug-314), unless the archive loses that too. The marked test was replaced by `the_loss_of_the_objects_that_moved_last_is_damage_and_needs_no_operator`, which passes.

@@ -1,4 +1,4 @@
-# 315. Steady reads of lost blocks that nobody has hold up those that a peer has (open)
+# 315. Steady reads of lost blocks that nobody has hold up those that a peer has
 
 ## How it showed
 
@@ -28,3 +28,7 @@ A repeated report was made to renew a block that has not had a turn. The longest
 The scan's reports are still the latest nearly all the time. Why the renewal breaks the test of bug 285 was not traced. A peer that asks for a lost block may renew it too.
 
 Ending a turn as soon as every peer has refused the block was not built. A silent or hostile peer would still make each turn last its whole second.
+
+## Outcome
+
+Closed by [taking reports in order, eight at once](../the-store-sets-the-pace.md). `steady_reads_of_lost_blocks_that_nobody_has_do_not_hold_up_those_that_a_peer_has` now passes, and lost its mark in `08e9fa0e`.

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Fixed in part. What is left is in the README's known issues.
+It was at first fixed only in part.
 
 An independent tester of the fix of [bug 313](313-a-damaged-fork-stalled-its-prune.md) found it on real processes. With reads of 20 to 40 ms, of which 60 to 70% failed, 1 to 3 of 40 equivocations were never reported, in four runs (P4). That is [bug 301](301-a-prune-on-a-flaky-drive-left-no-witness.md) again.
 
@@ -29,3 +29,7 @@ A damaged block on a drive that is slow and flaky waits longer for its prune. Th
 ## Failed tries
 
 None.
+
+## Outcome
+
+Closed by [a witness of every set](../witnesses.md) (`6b106097`). The marked test was replaced by `a_damaged_fork_is_pruned_at_once_and_keeps_every_witness_although_the_drive_reads_nothing`, which passes.

@@ -1,4 +1,4 @@
-# 319. A follower refused its sibling the only feed (open)
+# 319. A follower refused its sibling the only feed
 
 ## How it showed
 
@@ -31,3 +31,7 @@ No fix was tried, as the bug was found after the last change of the code.
 
 Refuse a voucher only if no other voucher, which this node does not feed, has a settled depth. That must not let two vouchers each be fed on the strength of the other, which would bring bug 316 back.
 The tests of bugs 289, 292 and 316 must still pass, and their cases be run again on real processes.
+
+## Outcome
+
+Closed by [ready and current](../ready-and-current.md) (`bdfdbdbe`), which gave "ready" a narrower meaning. `a_follower_that_loses_its_validator_is_fed_by_a_sibling_whose_validator_has_a_fast_clock` now passes.

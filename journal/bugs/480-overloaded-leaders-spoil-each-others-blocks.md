@@ -1,7 +1,5 @@
 # 480. Overloaded leaders spoil each other's blocks
 
-This bug is open.
-
 ## How it showed
 
 `blocks_that_the_network_cannot_carry_are_refused_before_any_of_them_is_sent` offers three times what the links carry. It failed on 4, 2 and 3 of 13 seeds in three builds, and any change moves which.
@@ -28,3 +26,7 @@ The broad count covers those by accident, so a fix must say when a block has rea
 ## Tests
 
 The test keeps its load and limits, and repeats until the fault shows. `nothing_is_sent_of_a_block_that_is_refused_for_want_of_capacity` checks what still holds.
+
+## Outcome
+
+Closed by [deciding a block's turn once](../turns.md) (`5da4f19e`). `blocks_that_the_network_cannot_carry_are_refused_before_any_of_them_is_sent` now passes.

@@ -36,3 +36,7 @@ An independent review cut the power at each step of a start that mends a manifes
 the second cut off (`a_start_that_mends_a_manifest_loses_no_block_to_a_power_cut_a_failed_write_or_a_full_disk`). Nothing was lost. It only read the path for older folders.
 It read the changed tests of the store, and `joining.rs`. The marked test still begins with the page that first showed the bug. The others need both copies damaged to
 reach the state that they are about, or count one more page.
+
+## Outcome
+
+Closed by the fix above (`f9007718`). Its tests went with the old store, and in [the log](../log.md) `one_bad_sector_anywhere_costs_at_most_the_blocks_in_it_and_everything_is_mended` passes in their place.
