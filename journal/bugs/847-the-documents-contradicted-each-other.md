@@ -1,4 +1,4 @@
-# Bug 847: the documents contradicted each other (partly open)
+# Bug 847: the documents contradicted each other
 
 - **Found by** an independent review of the promises, and a test of the library.
 - **Seen:** Sixteen pairs of statements disagreed. One upgrade step for Rust did not compile, and two were missing.
@@ -21,6 +21,7 @@
 
 The fixes cost nothing.
 
-## Open
+## Promise 2
 
-Promise 2 in the README has four limits, while D7 and the transport's guide add two. Listing those would weaken the promise.
+The README gave it four limits, while D7 and the transport's guide added two. Listing those would have weakened the promise.
+It now keeps the one that no design can remove: a proof needs two headers that conflict. The others are open bugs: 86, 709 and 1495 to 1498.

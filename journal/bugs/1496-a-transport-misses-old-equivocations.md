@@ -1,0 +1,7 @@
+# Bug 1496: a transport misses old equivocations (open)
+
+- **Found by** a reading of the documented limits against promise 2 ([bug 847](847-the-documents-contradicted-each-other.md)). It was not reproduced.
+- **Seen:** A transport reports an equivocation only while its slot is recent, so it misses one that shows later, or during a long absence.
+- **Cause:** It has no disk, and takes no evidence of a slot that is long over (E3; `crates/broadcast/src/standalone/evidence.rs`).
+- **Fix:** None was tried.
+- **Test:** None yet.
