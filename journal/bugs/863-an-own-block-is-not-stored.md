@@ -6,4 +6,6 @@
 
 **Fix.** A lane's table grows beyond its share while its lowest slot is live, up to the 16,384 of a single lane. It would take more openings than that within 4 s to lose a live slot.
 
+**Cost.** A lane's table can take as much memory as that of a single lane. That was not measured.
+
 **Test.** `a_slot_is_remembered_for_as_long_as_it_is_live`.
