@@ -1,14 +1,13 @@
-# 1300. A failback leaves the validator deaf (open)
+# 1300. A failback left the validator deaf
 
-**Seen** on real processes, by an independent test of the core. The first host takes over again through the shared signer, as the operations guide says.
-The fenced host is cut off from the signer and from the first host, but both hosts reach the peers. The peers go on sending to the fenced host,
-so the validator got none of 40 votes, from 6 to 26 s after the takeover. It says that it is ready, and gives no warning.
-The same happens if the fenced host was dead or cut off during the takeover, and reaches the peers again later.
+**Seen** on real processes, by an independent test of the core. The first host took over again at the listed address. The fenced host reached the peers, but neither the signer nor the first host.
+The peers went on sending to the fenced host, so the validator got none of 40 votes.
 
-**Cause.** A host at the listed address announces nothing unless it has heard a twin (`Moves::tick` in `crates/link/src/moves/mod.rs`), and a takeover
-starts no announcement. So no peer learns of the later term, and the fenced host's notices keep its address in force.
-A `public_address` at the first host avoids it. By the code, that works only until an epoch other than the validator file's lists the address.
+**Cause.** A host at the listed address announced nothing unless it had heard a twin. So no peer learned of the later term.
 
-**Fix.** None yet.
+**Fix.** The holder of any term goes on sending notices (M1). A few rounds would not do, since the fenced host may return at any time.
+A member that is found at its listed address is no longer pinned there, so that it follows its next epoch at once.
 
-**Test.** `just bugs -k 1300` is expected to fail.
+**Test.** `the_holder_of_a_term_keeps_the_traffic_at_the_listed_address_though_it_never_hears_its_rival`, and `just bugs -k 1300`.
+
+**Cost.** A mover's traffic for as long as the term lasts: three or four short datagrams for each member and round. A round takes 1 s among 2,000, and 150 ms among up to 300.

@@ -464,6 +464,96 @@ fn a_validator_whose_client_has_missed_the_epoch_that_moves_it_is_found_where_it
     assert!(take_greetings(&mut net).iter().all(|(_, it)| Move::of(it).is_none()));
 }
 
+// Bug 1282.
+#[test]
+fn a_validator_that_lacks_the_epoch_that_moves_it_is_found_where_it_still_is() {
+    for cut_off_ms in [0, 60_000] {
+        let file = ValidatorFile { schedule: ScheduleKind::Consensus, ..file([1; 8]) };
+        let mut net = launch(ending(9, file));
+        (net.goes_by_addresses, net.nodes[MOVER].linked) = (true, false);
+        let validators = net.cluster.epoch(Slot(0)).spec().validators.clone();
+        let mut spec = EpochSpec::new(onward(10), validators);
+        spec.validators[MOVER].address = elsewhere(1);
+        open_at(&mut net, MOVER, 8, 0);
+        for node in (0..8).filter(|&it| it != MOVER) {
+            net.with(node, |it, now| it.add_epoch(now, spec.clone())).unwrap();
+            open_at(&mut net, node, 10, 0);
+        }
+        net.run(cut_off_ms);
+        net.nodes[MOVER].linked = true;
+        for _ in 0..4 {
+            net.run(5000);
+            assert_found(&net, MOVER, address(MOVER));
+        }
+
+        net.with(MOVER, |it, now| it.add_epoch(now, spec.clone())).unwrap();
+        open_at(&mut net, MOVER, 10, 0);
+        net.nodes[MOVER].address = elsewhere(1);
+        net.run(5000);
+        assert_found(&net, MOVER, elsewhere(1));
+    }
+}
+
+// Bug 1282.
+#[test]
+fn a_validator_that_lacks_the_epoch_that_moves_it_is_found_also_if_slots_follow_the_clock() {
+    let mut net = running(ending(19, file([1; 8])));
+    let mut spec = EpochSpec::new(onward(20), net.cluster.epoch(Slot(0)).spec().validators.clone());
+    spec.validators[MOVER].address = elsewhere(1);
+    for node in (0..8).filter(|&it| it != MOVER) {
+        net.with(node, |it, now| it.add_epoch(now, spec.clone())).unwrap();
+    }
+    net.run_to_slot(40);
+    assert_found(&net, MOVER, address(MOVER));
+}
+
+#[test]
+fn members_that_hear_each_other_send_few_notices_while_consensus_stands_still() {
+    let file = ValidatorFile { schedule: ScheduleKind::Consensus, ..file([1; 8]) };
+    let mut net = launch(ending(9, file));
+    (net.goes_by_addresses, net.greetings) = (true, Some(Vec::new()));
+    net.run(20_000);
+    assert!(take_greetings(&mut net).iter().all(|(_, it)| Move::of(it).is_none()));
+    net.run(40_000);
+    // An exchange has at most four steps.
+    assert!(take_greetings(&mut net).len() <= 8 * 40 * 4);
+}
+
+#[test]
+fn a_forgotten_host_does_not_take_a_movers_traffic_back_while_consensus_stands_still() {
+    let file = ValidatorFile { schedule: ScheduleKind::Consensus, ..file([1; 8]) };
+    let mut net = launch(ending(9, file));
+    net.goes_by_addresses = true;
+    start_twin(&mut net, elsewhere(1));
+    for _ in 0..60 {
+        net.run(1000);
+        assert_found(&net, MOVER, elsewhere(1));
+    }
+}
+
+// Bug 1300.
+#[test]
+fn the_holder_of_a_term_keeps_the_traffic_at_the_listed_address_though_it_never_hears_its_rival() {
+    let mut net = running(file([1; 8]));
+    net.nodes[MOVER].protocol.link_mut().env.term = 2;
+    net.run(20_000);
+    take_greetings(&mut net);
+    for _ in 0..50 {
+        forge(&mut net, MOVER, 0, Move::Notice(key(MOVER).public(), elsewhere(1)));
+        net.run(100);
+        let challenges = take_greetings(&mut net).into_iter().filter_map(|(_, it)| Move::of(&it));
+        for step in challenges {
+            if let Move::Challenge(challenge, _) = step
+                && challenge.address == elsewhere(1)
+            {
+                let rank = Rank { term: 1, since: net.now };
+                forge(&mut net, MOVER, 0, Move::Answer(challenge, rank, ProcessId::default()));
+            }
+        }
+        assert_eq!(address_at(&net, 0, MOVER), address(MOVER));
+    }
+}
+
 // Bugs 1072 and 1206.
 #[test]
 fn a_time_that_may_not_be_a_wall_clocks_does_not_count() {
