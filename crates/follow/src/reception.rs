@@ -38,12 +38,9 @@ const FIRST_SHRED_WITHIN: Duration = ms(100);
 /// A feed has this long after a slot's end to begin a block that an upstream is known to have whole.
 const KNOWN_BLOCK_BEGINS_WITHIN: Duration = ms(200);
 
-/// A block that came mostly by the feeder's repair adds this much to the *doubt* of the feed's path, and one that the
-/// feed brought takes 1 away. So doubt grows if the feed misses over a fifth of the blocks, which ordinary loss does not cause.
-const DOUBT_PER_BLOCK: u32 = 4;
-
-/// With this much doubt, a path seems to lose the feed.
-const MOST_DOUBT: u32 = 3 * DOUBT_PER_BLOCK;
+/// A path seems to lose the feed once this many blocks have come mostly by the feeder's repair, which ordinary loss does
+/// not cause. The blocks that the feed has brought do not count against them, or a stranger could keep below any share.
+const MOST_DOUBT: u32 = 3;
 
 /// Who sent a shred that was needed.
 #[derive(Clone, Copy)]
@@ -92,7 +89,7 @@ pub(crate) struct Reception {
     /// Whether the feed has brought nothing since then, and has not been judged for that.
     is_on_trial: bool,
     sources: BTreeMap<Slot, Sources>,
-    /// See [`DOUBT_PER_BLOCK`].
+    /// How many blocks of the present feed count toward [`MOST_DOUBT`].
     doubt: u32,
     /// The tips with which upstreams have answered the polls of the last [`NEW_FOR`], and when each was polled.
     tips: VecDeque<(Time, ValidatorIndex, Option<Slot>)>,
@@ -198,10 +195,7 @@ impl Reception {
     /// ordinary: sets reach a validator out of order, so a follower sometimes asks for one that is about to come.
     pub(crate) fn shows_withholding(&mut self, slot: Slot) -> Option<bool> {
         let Sources { feeder, repaired, others, .. } = self.sources.remove(&slot)?;
-        self.doubt = match 2 * repaired > feeder + others {
-            true => (self.doubt + DOUBT_PER_BLOCK).min(2 * MOST_DOUBT),
-            false => self.doubt.saturating_sub(1),
-        };
+        self.doubt = self.doubt.saturating_add((2 * repaired > feeder + others).into());
         Some(others > feeder)
     }
 

@@ -10,6 +10,7 @@ use kestrel_shred::{BlockRef, Slot};
 use crate::followers::{follower, open_net};
 use crate::net::*;
 use crate::replaying::{among_rekeyed_peers, claim, handed_over, stray_hellos};
+use crate::traffic::shred_in;
 
 const STRANGER: usize = 99;
 
@@ -370,6 +371,11 @@ fn a_follower_takes_its_path_back_from_a_stranger_that_passes_the_offers_on() {
 /// A follower knows its address, and its upstream has a second one that is dead. A faster stranger passes on the datagrams
 /// of that path that are shorter than `limit`, except the feed. The follower must have its feed from slot 20 on.
 fn assert_is_fed_beside_a_dead_address(pinned: Option<usize>, limit: usize) {
+    assert_is_fed_beside_a_stranger_that_drops(1, pinned, limit);
+}
+
+/// The same, if the stranger drops the feed of only `one_in` so many blocks, with so many times 20 slots.
+fn assert_is_fed_beside_a_stranger_that_drops(one_in: u64, pinned: Option<usize>, limit: usize) {
     const PROXY: usize = 3;
     let mut net = open_net();
     net.add_node();
@@ -378,8 +384,10 @@ fn assert_is_fed_beside_a_dead_address(pinned: Option<usize>, limit: usize) {
     let node = follower(&mut net, &[]);
     net.nodes[node].protocol.locate_self(vec![address(node)]);
     (net.proxy, net.proxy_limit) = (Some((PROXY, [node, 1])), limit);
-    net.meddler = Box::new(|_, to, body| {
-        Some(body).filter(|body| to != PROXY || !matches!(body, Body::Shred(Route::Feed, _)))
+    net.meddler = Box::new(move |_, to, body| {
+        let is_feed = to == PROXY && matches!(body, Body::Shred(Route::Feed, _));
+        let is_picked = shred_in(&body).is_none_or(|(_, it)| it.slot.0 % one_in == 0);
+        (!(is_feed && is_picked)).then_some(body)
     });
     name(&mut net, node, pinned, &[1, PROXY]);
     let fed_at = |net: &Net| {
@@ -388,8 +396,8 @@ fn assert_is_fed_beside_a_dead_address(pinned: Option<usize>, limit: usize) {
     };
     net.run_to_slot(0);
     assert_eq!(fed_at(&net), Some(address(PROXY)));
-    let mut tip = net.chain(0..20, 1000)[19];
-    for slot in 20..120 {
+    let mut tip = *net.chain(0..20 * one_in, 1000).last().unwrap();
+    for slot in 20 * one_in..20 * one_in + 100 {
         tip = net.publish(slot, Some(tip), b"block");
         assert_eq!(fed_at(&net), Some(address(node)), "the stranger has the feed");
     }
@@ -407,6 +415,14 @@ fn a_stranger_at_an_upstreams_dead_address_does_not_keep_the_feed_of_a_follower(
 #[test]
 fn a_stranger_at_an_upstreams_dead_address_does_not_keep_the_feed_by_passing_repairs_on() {
     assert_is_fed_beside_a_dead_address(Some(1), usize::MAX);
+}
+
+// Bug 1284.
+#[test]
+fn a_stranger_at_an_upstreams_dead_address_does_not_keep_the_feed_by_passing_most_of_it_on() {
+    for one_in in [6, 30] {
+        assert_is_fed_beside_a_stranger_that_drops(one_in, Some(1), usize::MAX);
+    }
 }
 
 #[test]
