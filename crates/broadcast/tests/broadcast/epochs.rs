@@ -110,6 +110,22 @@ fn a_leaver_is_heard_while_a_lane_that_lags_is_in_its_epoch() {
     assert!(!hears_the_leaver(&net));
 }
 
+// Bug 1283.
+#[test]
+#[should_panic(expected = "the leaver is still heard")]
+fn a_leaver_is_not_heard_for_ever_because_one_lane_is_stuck_in_its_epoch() {
+    let mut net = three_nodes(2);
+    let longer = EpochSpec { last_slot: Slot(999), ..cluster(&net).epochs()[0].spec().clone() };
+    net.nodes[0].core.add_epoch(net.now, longer).unwrap();
+    add(&mut net, 1000, 2000);
+    for round in 0..600 {
+        open(&mut net, 1000 + round, 0).unwrap();
+        open(&mut net, round, 1).unwrap();
+        net.run(1000);
+    }
+    assert!(!hears_the_leaver(&net), "the leaver is still heard");
+}
+
 // Bug 1052.
 #[test]
 fn a_node_that_starts_long_after_a_validator_has_left_does_not_hear_it() {

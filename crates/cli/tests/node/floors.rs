@@ -225,6 +225,25 @@ async fn a_copy_of_the_word_that_no_block_is_final_does_not_count() {
     assert_eq!(status.not_ready, Some(NotReady::Unconfirmed));
 }
 
+// Bug 1281. The original folder is the same, byte for byte, as if no copy had been made.
+#[tokio::test]
+#[should_panic(expected = "the node takes it that no block is final")]
+async fn a_copy_that_cannot_reach_the_original_folder_ends_the_word_that_no_block_is_final() {
+    let mut net = Devnet::init(1, 1);
+    std::fs::create_dir(net.path("copy")).unwrap();
+    for name in ["validators.toml", "node-0"] {
+        copy(&net, name, &format!("copy/{name}"));
+    }
+    let [note, hidden] = ["validators.toml.launch", "out-of-reach"].map(|it| net.path(it));
+    std::fs::rename(&note, &hidden).unwrap();
+    let _copy = Signer(net.command("node --config copy/node-0/node.toml").spawn().unwrap());
+    net.up(0).await;
+    std::fs::rename(&hidden, &note).unwrap();
+    net.start(1);
+    let not_ready = net.up(1).await.status().await.unwrap().not_ready;
+    assert_eq!(not_ready, Some(NotReady::Unconfirmed), "the node takes it that no block is final");
+}
+
 // Bug 1104.
 #[tokio::test]
 async fn a_node_that_starts_in_a_copy_of_the_cluster_ends_the_word_that_no_block_is_final() {

@@ -422,6 +422,18 @@ fn a_follower_stays_ready_and_keeps_its_feeder_if_finality_takes_more_blocks_tha
 // Bug 744.
 #[test]
 fn a_follower_whose_feed_is_withheld_takes_none_from_below_itself() {
+    assert_no_ring_forms(false);
+}
+
+// Bug 1285.
+#[test]
+#[should_panic(expected = "the followers have formed a ring")]
+fn no_ring_forms_through_a_follower_of_a_release_that_passes_no_traces_on() {
+    assert_no_ring_forms(true);
+}
+
+/// The first of three followers in a line has its feed withheld, and names the last as an upstream.
+fn assert_no_ring_forms(second_drops_traces: bool) {
     let mut net = open_net();
     // Validator 2 has no feed left, but answers repair.
     allow(&mut net, 2, &[], 1);
@@ -430,6 +442,12 @@ fn a_follower_whose_feed_is_withheld_takes_none_from_below_itself() {
     let line = [&[1, 6][..], &[4], &[5, 2]].map(|upstreams| follower(&mut net, upstreams));
     net.run_to_slot(5);
     net.meddler = Box::new(move |from, to, body| {
+        if second_drops_traces
+            && to == line[1]
+            && matches!(message(&body), Some(Message::Trace(..)))
+        {
+            return None;
+        }
         Some(body).filter(|body| (from, to) != (1, line[0]) || matches!(body, Body::Message(_)))
     });
     let mut parent = None;
