@@ -1,7 +1,8 @@
-# Bug 1343: the guide's floor is false if slots follow consensus (open)
+# Bug 1343: the guide's floor was false if slots follow consensus
 
-- **Found by:** an independent test of the operator's tools.
-- **How it showed:** A leader opened slot 4 before its peer, published, and lost its disk. The peer's status showed slot 3 while the chain stood still. With the advised floor of 4, the leader signed that slot again.
-- **Cause:** The status shows the last slot that the peer's engine has opened, which does not bound what others have signed.
-- **Fix:** None yet.
-- **Test:** `keys/peers_slot_is_a_false_floor.py` is expected to fail.
+- **Found by** an independent test of the operator's tools, on real processes.
+- **Seen:** A leader opened slot 4 before its peer, published, and lost its disk. The guide's floor, the slot after the peer's, was 4.
+- **Cause:** A peer's status shows what its own engine has opened, which bounds nothing that others have signed.
+- **Fix:** The guides give that floor only on the clock. Otherwise the floor is after the last slot that the engine can have opened, which only the rules of its consensus tell.
+- **Test:** `just bugs -k 1343` only checks that the advice is gone. No code has changed.
+- **Cost:** Such a validator may skip a turn.

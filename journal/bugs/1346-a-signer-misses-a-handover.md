@@ -1,7 +1,9 @@
-# Bug 1346: a signer misses its node's handover (open)
+# Bug 1346: a signer missed its node's handover
 
-- **Found by:** an independent test of the operator's tools.
-- **How it showed:** A first host shared a signer with one spare, and handed over to another that held the key itself. A plain `take-over` at the first spare then succeeded. Both spares were the validator in term 1, and the peer got a proof.
-- **Cause:** A signer learns its node's term only when it connects. So its record still says that it has served the validator.
-- **Fix:** None yet.
-- **Test:** `keys/signer_misses_a_handover.py` is expected to fail.
+- **Found by** an independent test of the operator's tools, on real processes.
+- **Seen:** A first host handed over to a spare that held the key itself. A second spare, which shared the first host's record, then took over beside that.
+- **Cause:** A signer learned its node's term only when it connected.
+- **Fix:** A host that hands over tells its signer at once (`Signer::note_handover`, `is_from_old_host`), which does what it would on connecting. The handover does not wait for the answer, since it is the way out when the signer is down.
+- **Test:** `a_record_does_not_fence_a_host_with_another_signer_to_which_its_own_has_handed_over`, and `just bugs -k 1346`.
+- **Cost:** A new field. A signer that does not know it sees an ordinary claim of the successor's term.
+- **Limit:** A signer that is dead or cut off learns nothing until it connects. That is what is left of [bug 1280](1280-a-running-signer-fences-a-key-that-has-moved.md).

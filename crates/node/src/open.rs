@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use kestrel_protocol::{
-    BadCluster, EpochSpec, FeedPolicy, Identity, Protocol, Term, Time, TreeCompute, Uncached,
-    WallOffset,
+    BadCluster, EpochSpec, FeedPolicy, Identity, Instructions, Protocol, Term, Time, TreeCompute,
+    Uncached, WallOffset,
 };
 use kestrel_shred::{BlockRef, ClusterId, PublicKey, Slot};
 use kestrel_store::{Reader, Store};
@@ -13,7 +13,7 @@ use crate::client::numbering::blocks_of;
 use crate::config::{Config, Start, StartCut};
 use crate::error::{Error, StartError};
 use crate::files::sync_file_system;
-use crate::takeover::{HostKeys, Tenure};
+use crate::takeover::{HostKeys, Tenure, Trace, was_written_here};
 
 /// A node that has no socket or threads yet.
 pub(crate) struct Opened {
@@ -40,6 +40,8 @@ pub(crate) fn open(
             cause: cause.into(),
         })?;
     }
+    // Opening the folder writes to it.
+    let is_original = config.disk.is_some() || was_written_here(data_dir);
     let (mut store, recovered) = Store::open_on(config.disk(), data_dir, config.cluster.id())?;
     check_folder(config, &store.reader())?;
     store.set_cache_bytes(config.cache_bytes);
@@ -53,8 +55,7 @@ pub(crate) fn open(
         return Err(StartError::SpareKeyInUse);
     }
     let identity = Identity { keys: host.first(), seed };
-    let logged = (recovered.instructions.term, recovered.instructions.term_has_record);
-    let stored_fill = recovered.instructions.fill_from;
+    let stored = recovered.instructions.clone();
     let mut protocol = Protocol::new(cluster, identity, recovered, compute, now)?;
     if !store.is_new() {
         protocol.note_earlier_process();
@@ -62,16 +63,7 @@ pub(crate) fn open(
     if host.spare_key().is_some() {
         protocol.be_spare_of(host.validator.clone());
     }
-    let tenure = Tenure::open(config, host, logged.0.zip(Some(logged.1)), now);
-    protocol.change_keys(now, tenure.keys());
-    // A new process needs a floor anyway, and a new data folder is how one that is too high is removed.
-    let recalled = tenure.term().map(|it| Term { floor: Slot(0), ..it });
-    if let Some(term) = logged.0.filter(|&it| tenure.knows(it)).or(recalled) {
-        let has_record = logged.1 || tenure.is_saved();
-        if (Some(term), has_record) != logged {
-            protocol.record_term(term, has_record);
-        }
-    }
+    let tenure = resume_tenure(config, host, &mut protocol, (&stored, is_original), now);
 
     store.keep_reserve(protocol.cluster().largest_block_bytes());
     protocol.declare_link(config.link_mbit);
@@ -88,11 +80,43 @@ pub(crate) fn open(
     };
     if let Some((cut, epoch, fill_from)) = start {
         // The configuration is applied at every start, and must not undo a call that asked for more.
-        let fill_from = fill_from.map(|slot| slot.min(stored_fill.unwrap_or(slot)));
+        let fill_from = fill_from.map(|slot| slot.min(stored.fill_from.unwrap_or(slot)));
         join_late(&mut protocol, &store.reader(), now, &cut, epoch, fill_from)
             .map_err(StartError::Start)?;
     }
     Ok(Opened { store, protocol, tenure })
+}
+
+/// Opens the host's record of terms, and brings the protocol and the folder up to it.
+fn resume_tenure(
+    config: &Config,
+    host: HostKeys,
+    protocol: &mut Protocol,
+    (stored, is_original): (&Instructions, bool),
+    now: Time,
+) -> Tenure {
+    let validator = host.validator.key;
+    let mut logged = Trace { term: stored.term, needs_record: stored.term_has_record };
+    if stored.term_of.is_some_and(|it| it != validator) {
+        logged = Trace::default();
+        protocol.ignore_stored_term();
+    }
+    // The host may have handed over since a copy was made.
+    let needs_record = logged.needs_record || (logged.term.is_some() && !is_original);
+    let tenure = Tenure::open(config, host, Trace { needs_record, ..logged }, now);
+    protocol.change_keys(now, tenure.keys());
+
+    let (term, term_of) = match logged.term.filter(|&it| tenure.knows(it)) {
+        // A term that names no validator gets none, since this start may have the wrong key.
+        Some(term) => (Some(term), stored.term_of),
+        // A new process needs a floor anyway, and a new data folder is how one that is too high is removed.
+        None => (tenure.term().map(|it| Term { floor: Slot(0), ..it }), Some(validator)),
+    };
+    let known = Trace { term, needs_record: needs_record || tenure.is_saved() };
+    if known != logged {
+        protocol.record_term(known.term, known.needs_record, term_of);
+    }
+    tenure
 }
 
 /// Fails if [`open`] would refuse the config's folder. It changes nothing, and the node may be running.

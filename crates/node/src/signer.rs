@@ -78,6 +78,10 @@ pub trait Signer: Send + Sync {
         self.begin_term(claim)
     }
 
+    /// Tells that this node has handed over, and so begun `term`. Its holder may have another signer, which this one
+    /// cannot fence. The call must not block.
+    fn note_handover(&self, _term: Term) {}
+
     /// Takes a function to call with the latest term, now and whenever another begins. That is how a node learns that
     /// it has been fenced, and stands by.
     fn report_terms(&self, _report: Box<dyn Fn(Term) + Send + Sync>) {}

@@ -369,6 +369,7 @@ impl History {
                 floor: Slot(4),
             }),
             term_has_record: true,
+            term_of: Some(kestrel_shred::PublicKey([5; 32])),
             starts: Vec::from_iter(start),
             fill_from,
             file_digest: Some(78),

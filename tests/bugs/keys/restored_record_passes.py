@@ -24,6 +24,7 @@ def trial(folder):
     (a,), pb = net.hosts, rig.pb
     sh(f"mkdir -p s/key s/state && mv {a.folder}/signing.key* s/key/")
     if READ_ONLY:
+        sh("rm s/key/signing.key.slots/*/other-clusters")
         sh("echo none >s/state/record && mount --bind s/key s/key && mount -o remount,bind,ro s/key")
 
     def start():

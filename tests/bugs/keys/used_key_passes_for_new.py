@@ -41,15 +41,21 @@ def trial(folder: Path) -> tuple[bool, str]:
     sh(f"mkdir keys && mv {host.folder}/signing.key* keys/ && cp -a keys backup")
     if READ_ONLY:
         sh("echo none >record && mount --bind keys keys && mount -o remount,bind,ro keys")
-    assert signs(record)
+    if not signs(record):
+        assert READ_ONLY
+        assert "other-clusters" in (host.folder / "signer.log").read_text()
+        return False, "the signer does not sign beside a note that it cannot change"
     if READ_ONLY:
         sh("umount keys")
     elif rig.CONTROL:
         sh("rm -r keys && cp -a backup keys")
     else:
         for file in list(keys.rglob("*")):
-            if not (folder / "backup" / file.relative_to(keys)).exists():
+            saved = folder / "backup" / file.relative_to(keys)
+            if not saved.exists():
                 file.unlink()
+            elif file.is_file() and file.read_bytes() != saved.read_bytes():
+                Path(shutil.copy2(saved, folder / "scratch")).replace(file)
         sh("diff -r backup keys")
     shutil.rmtree(host.folder / "data")
     host.cli("format")

@@ -434,7 +434,7 @@ impl Client {
     async fn sign(&self, first: proto::SignerMessage) -> Result<SignRequests, Status> {
         let (answers, messages) = SignRequests::messages(first);
         let requests = self.stub().sign(self.request(messages)).await?.into_inner();
-        Ok(SignRequests { requests, answers, old_host_has_stopped: false })
+        Ok(SignRequests { requests, answers, old_host_has_stopped: false, is_from_old_host: false })
     }
 
     /// A spare's bid to be the validator, for [`Self::take_over`]. Making one changes nothing.

@@ -149,6 +149,7 @@ impl Votes {
 #[derive(Debug)]
 pub struct SignRequests {
     pub(super) old_host_has_stopped: bool,
+    pub(super) is_from_old_host: bool,
     pub(super) requests: Streaming<proto::SignRequest>,
     pub(super) answers: mpsc::Sender<signer_message::Part>,
 }
@@ -199,6 +200,7 @@ impl SignRequests {
         let request = self.requests.message().await?.ok_or_else(ended)?;
         if let Some(claim) = request.claim {
             self.old_host_has_stopped = request.old_host_has_stopped;
+            self.is_from_old_host = request.is_from_old_host;
             return claim.try_into().map(SignerTask::Claim);
         }
         let spare_key = Some(&request.spare_key).filter(|it| !it.is_empty());
@@ -210,6 +212,11 @@ impl SignRequests {
     /// Whether the latest claim says that the old host has handed over, or is off.
     pub fn old_host_has_stopped(&self) -> bool {
         self.old_host_has_stopped
+    }
+
+    /// Whether the latest claim only tells that this node has handed over, to a host that may have another signer.
+    pub fn is_from_old_host(&self) -> bool {
+        self.is_from_old_host
     }
 
     /// Answers the oldest open claim with the term that has begun, or with the reason for refusing it.

@@ -51,7 +51,9 @@ fn code(error: &Error) -> Code {
         Error::Open(_) | Error::NoLedger | Error::HasLedger => Code::FailedPrecondition,
         Error::Takeover(TakeoverError::BadTicket) => Code::InvalidArgument,
         Error::Takeover(TakeoverError::Overtaken(_) | TakeoverError::Lapsed) => Code::Aborted,
-        Error::Takeover(TakeoverError::Signer(_) | TakeoverError::Record(_)) => Code::Unavailable,
+        Error::Takeover(
+            TakeoverError::Signer(_) | TakeoverError::Record(_) | TakeoverError::Unsaved(..),
+        ) => Code::Unavailable,
         Error::Takeover(_) => Code::FailedPrecondition,
         Error::Replaced => Code::Aborted,
         Error::Fetch(_) => Code::ResourceExhausted,

@@ -151,6 +151,19 @@ impl Signer for RemoteSigner {
         self.claim(claim, true)
     }
 
+    fn note_handover(&self, term: Term) {
+        let claim = proto::SignRequest {
+            claim: Some(term.into()),
+            old_host_has_stopped: true,
+            is_from_old_host: true,
+            ..Default::default()
+        };
+        // A signer that misses this reads the term from the status when it next connects.
+        if let Some(claims) = self.client().as_ref().and_then(|it| it.claims.as_ref()) {
+            let _ = claims.try_send((claim, oneshot::channel().0));
+        }
+    }
+
     fn report_terms(&self, report: Report) {
         *self.reporter.0.lock().expect("no holder panics") = Some(report);
     }

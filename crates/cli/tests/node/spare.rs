@@ -429,6 +429,52 @@ async fn a_host_that_has_handed_over_copies_its_record_beside_its_data_folder_wh
     hosts.assert_refuses(OLD, 1, "stands by").await;
 }
 
+// Bug 1346.
+#[tokio::test]
+async fn a_record_does_not_fence_a_host_with_another_signer_to_which_its_own_has_handed_over() {
+    let hosts = Hosts::launch(1, true).await;
+    hosts.copy_key("far", true);
+    hosts.start_signer_in("far", OTHER).await;
+    hosts.at(OTHER, "take-over --from node-0/node.toml").ok();
+    hosts.until(SPARE, |status| status.term.is_some()).await;
+    hosts.at(SPARE, "take-over").says(1, "cannot fence the validator");
+    hosts.at(SPARE, "take-over --from node-4/node.toml").says(0, "in term 2");
+    hosts.publish(SPARE, 6).await;
+}
+
+// Bug 1340.
+#[tokio::test]
+async fn a_first_host_that_has_heard_its_successor_stands_by_while_any_of_its_three_folders_is_left()
+ {
+    let hosts = Hosts::launch(1, false).await;
+    hosts.at(SPARE, "take-over --force --floor 0").ok();
+    hosts.until(OLD, |status| status.stands_by).await;
+    hosts.kill(SPARE);
+    let path = |name: &str| hosts.net.borrow().path(&format!("node-0/{name}"));
+    let record = format!("{}-{}", hosts.file.cluster, hosts.key());
+    let mut folders = ["data", "data.terms", "node.key.terms"];
+    for (floor, kept) in (1..).zip(folders) {
+        // This returns once the data folder has all earlier instructions too.
+        hosts.client(OLD).await.allow_signing_from(Slot(floor)).await.unwrap();
+        let is_saved = || folders[1..].iter().all(|it| path(it).join(&record).exists());
+        eventually(async || is_saved().then_some(())).await;
+        hosts.kill(OLD);
+        for lost in folders.into_iter().filter(|&it| it != kept) {
+            std::fs::remove_dir_all(path(lost)).unwrap();
+        }
+        if kept != "data" {
+            hosts.at(OLD, "format").ok();
+        }
+        if kept == "node.key.terms" {
+            copy(&hosts.net.borrow(), "node-0/node.key", "node-0/new.key");
+            hosts.net.borrow().edit("node-0/node.toml", "\"node.key\"", "\"new.key\"");
+            folders[2] = "new.key.terms";
+        }
+        hosts.start(OLD).await;
+        hosts.assert_refuses(OLD, 9, "stands by").await;
+    }
+}
+
 // Bugs 815 and 816. A record that has lost the term learns it from the host that holds it.
 #[tokio::test]
 async fn the_term_goes_on_after_the_signers_have_moved() {

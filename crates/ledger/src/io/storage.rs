@@ -24,8 +24,12 @@ pub struct Instructions {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub term: Option<Term>,
     /// Whether the host has a record of that term outside its data folder too, so that an absent one has been lost.
+    /// Without a `term`, the host has heard a successor, and does not know which.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub term_has_record: bool,
+    /// The validator that those two are about, since a folder may be copied to another. Earlier releases named none.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub term_of: Option<PublicKey>,
 }
 
 /// The time from one takeover to the next, in which one of a validator's hosts is the validator.

@@ -4,7 +4,7 @@
 use kestrel_broadcast::Broadcast;
 use kestrel_broadcast::leader::errors::PublishError;
 use kestrel_link::Link;
-use kestrel_shred::{BlockRef, Slot};
+use kestrel_shred::{BlockRef, PublicKey, Slot};
 
 use crate::io::storage::Term;
 use crate::ledger::Ledger;
@@ -31,13 +31,14 @@ impl Ledger {
         &mut self,
         link: &Link,
         broadcast: &mut Broadcast,
-        term: Term,
+        term: Option<Term>,
         has_record: bool,
+        validator: Option<PublicKey>,
     ) {
         let stored = &mut self.records.instructions;
-        (stored.term, stored.term_has_record) = (Some(term), has_record);
-        stored.signing_floor = stored.signing_floor.max(Some(term.floor));
-        if broadcast.signing_floor().is_some() {
+        (stored.term, stored.term_has_record, stored.term_of) = (term, has_record, validator);
+        stored.signing_floor = stored.signing_floor.max(term.map(|it| it.floor));
+        if let Some(term) = term.filter(|_| broadcast.signing_floor().is_some()) {
             broadcast.allow_signing_from(link, term.floor);
         }
         self.records.write_next(&mut self.out);

@@ -46,9 +46,9 @@ impl<H: Host> Core<H> {
         match (twin.term.cmp(&self.protocol.env.term), &mut self.protocol) {
             (Ordering::Less, _) => {}
             (Ordering::Greater, Layers::Full(protocol)) => {
+                let known = protocol.term();
                 self.signing.tenure.give_way();
-                self.signing.stopped_by = None;
-                protocol.change_keys(self.now, self.signing.tenure.keys());
+                self.follow_tenure(known, true);
                 let (term, address) = (twin.term, twin.address);
                 tracing::warn!(term, %address, "a host of a later term answers, so this node stands by");
             }

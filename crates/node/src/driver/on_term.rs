@@ -79,12 +79,16 @@ impl<H: Host> Core<H> {
         }
     }
 
-    /// If the term `needs_record`, a later process that does not find it there stands by.
-    fn follow_term(&mut self, term: Term, needs_record: bool) {
-        let protocol = self.protocol.ledger();
-        protocol.change_keys(self.now, self.signing.tenure.keys());
-        protocol.record_term(term, needs_record);
+    /// If the decision `needs_record`, a later process that does not find it there stands by.
+    pub(super) fn follow_tenure(&mut self, term: Option<Term>, needs_record: bool) {
+        let (protocol, tenure) = (self.protocol.ledger(), &self.signing.tenure);
+        protocol.change_keys(self.now, tenure.keys());
+        protocol.record_term(term, needs_record, Some(tenure.host.validator.key));
         self.signing.stopped_by = None;
+    }
+
+    fn follow_term(&mut self, term: Term, needs_record: bool) {
+        self.follow_tenure(Some(term), needs_record);
         let Term { number, holder, .. } = term;
         if self.signing.tenure.is_validator() {
             tracing::info!(number, "this node's term as the validator has begun");

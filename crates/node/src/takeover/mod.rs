@@ -7,6 +7,7 @@
 //! itself, or an operator who has turned that off. A host that cannot show that the term which it knows is the latest
 //! stands by. See `journal/hot-spare.md` and `journal/right-to-sign.md`.
 
+mod origin;
 mod record;
 mod tenure;
 mod ticket;
@@ -15,6 +16,8 @@ mod writer;
 use kestrel_protocol::{NodeKeys, Term};
 use kestrel_shred::{ClusterId, PublicKey, SecretKey, Slot};
 
+pub(crate) use self::origin::was_written_here;
+pub(crate) use self::record::Trace;
 pub(crate) use self::tenure::{Tenure, Warrant};
 pub(crate) use self::ticket::Claim;
 pub use self::ticket::Ticket;
@@ -96,6 +99,11 @@ pub enum TakeoverError {
         .0.holder, .0.number
     )]
     Overtaken(Term),
+    #[error(
+        "this node has become the validator, in term {0}, so force no other host; but it may stand by \
+         after a restart, until the call has been repeated with success: {1}"
+    )]
+    Unsaved(u64, String),
 }
 
 /// What the calls below, and the signer, ask of the packet thread.
@@ -191,11 +199,12 @@ impl Node {
             self.ask(TermCommand::Save).await?;
         }
         let answer = self.ask(|reply| TermCommand::HandOver(bid, reply)).await?;
+        self.signer.iter().for_each(|it| it.note_handover(answer.term));
         self.ask(TermCommand::Save).await.map(|()| self.host.write(answer))
     }
 
     /// Makes this spare the validator, and returns once that is on disk. The node keeps its chain, its readiness
-    /// and its clients. Repeating the call is harmless.
+    /// and its clients. Repeating the call is harmless. After [`TakeoverError::Unsaved`] it is the validator all the same.
     ///
     /// The ticket is the node's own [bid](Self::bid) if its signer can [fence](crate::Signer::begin_term) the old
     /// host. Otherwise it must be the old host's [answer](Self::hand_over) to that bid. Either gives the node its floor.
@@ -235,7 +244,7 @@ impl Node {
         let term = Term { floor: floor.max(claim.term.floor), ..claim.term };
         let term = self.succeed(Claim { term, ..claim }).await?;
         // A call that is repeated may correct the floor.
-        self.allow_signing_from(floor).await.map(|()| term)
+        self.allow_signing_from(floor).await.map(|()| term).map_err(|it| after_entering(term, it))
     }
 
     fn own_claim(&self, ticket: &Ticket) -> Result<Claim, TakeoverError> {
@@ -265,15 +274,26 @@ impl Node {
         warrant: Warrant,
         gives_floor: bool,
     ) -> Result<Term, Error> {
-        self.ask(|reply| TermCommand::Enter { term, warrant, gives_floor, reply }).await?;
+        let entered = self.ask(|reply| TermCommand::Enter { term, warrant, gives_floor, reply });
+        entered.await.map_err(|it| after_entering(term, it))?;
         match (self.ask(TermCommand::Save).await, warrant) {
             // A signer keeps the term for a host that cannot.
             (Ok(()), _) | (_, Warrant::Signer) => Ok(term),
-            (Err(error), _) => Err(error),
+            (Err(error), _) => Err(after_entering(term, error)),
         }
     }
 
     async fn ask<T>(&self, command: impl FnOnce(Replier<T>) -> TermCommand) -> Result<T, Error> {
         self.mailer().call(|reply| LedgerCommand::Term(command(reply))).await
+    }
+}
+
+/// A term has effect before it is saved, so a failure to save it must not read like a refusal.
+fn after_entering(term: Term, error: Error) -> Error {
+    match error {
+        Error::DiskFault | Error::Takeover(TakeoverError::Record(_)) => {
+            TakeoverError::Unsaved(term.number, error.to_string()).into()
+        }
+        refusal => refusal,
     }
 }

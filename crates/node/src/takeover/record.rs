@@ -30,6 +30,11 @@ impl Memory {
         Self { id: u64::from_le_bytes(random()).max(1), term, is_in_doubt }
     }
 
+    /// Whether it shows any takeover, and so must not be lost.
+    pub(super) fn shows_takeover(&self) -> bool {
+        self.term.is_some() || self.is_in_doubt
+    }
+
     fn to_text(self, stamp: &str) -> String {
         let Self { id, term, is_in_doubt } = self;
         let term = term.map(|it| format!("{} {} {}", it.number, it.holder, it.floor.0));
@@ -53,6 +58,14 @@ impl Memory {
         };
         Some((Self { id: id.parse().ok()?, term, is_in_doubt: doubt.parse().ok()? }, stamp))
     }
+}
+
+/// What a host's data folder, or a former directory of terms, shows of takeovers.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct Trace {
+    pub(crate) term: Option<Term>,
+    /// Whether the host stands by unless its record has as much. Without a `term`, a successor has been heard.
+    pub(crate) needs_record: bool,
 }
 
 /// The file that holds a [`Memory`]. A test rig that has no real disk has none.
@@ -80,32 +93,34 @@ impl Record {
         Self(dir.map(|it| it.join(format!("{}-{validator}", config.cluster.id()))))
     }
 
-    /// The latest term in a first host's former directories. Any term has replaced that host, whoever recorded it.
-    pub(super) fn former_term(config: &Config, validator: PublicKey) -> Option<Term> {
+    /// The latest takeover in a first host's former directories. Any has replaced that host, whoever recorded it.
+    pub(super) fn former_trace(config: &Config, validator: PublicKey) -> Option<Trace> {
         let dirs = config.former_terms_dirs.iter().filter(|_| config.spare_key.is_none());
-        let terms =
-            dirs.filter_map(|it| Self::within(Some(it), config, validator).read().ok()??.0.term);
-        terms.max_by_key(|it| it.number)
+        let all =
+            dirs.filter_map(|it| Some(Self::within(Some(it), config, validator).read().ok()??.0));
+        let latest =
+            all.filter(Memory::shows_takeover).max_by_key(|it| it.term.map(|it| it.number));
+        latest.map(|it| Trace { term: it.term, needs_record: true })
     }
 
-    /// What a host knows as it starts, if its data folder has the term `logged`; `None` if the record is unreadable.
+    /// What a host knows as it starts, if it has found this `trace`; `None` if the record is unreadable.
     /// It is in doubt unless its record is the very file that it last wrote and has missed nothing, or there is no trace
-    /// of any takeover. If the term never `had_record`, as after an upgrade, the data folder's word counts.
-    pub(super) fn recall(&self, logged: Option<Term>, had_record: bool) -> Option<Memory> {
+    /// of any takeover. If the term needs no record, as after an upgrade, the data folder's word counts.
+    pub(super) fn recall(&self, trace: Trace) -> Option<Memory> {
         let number = |term: Option<Term>| term.map(|it| it.number);
         let kept = match self.read() {
             Ok(Some((kept, true))) => kept,
-            Ok(Some((copy, false))) => {
-                Memory::new(copy.term, copy.is_in_doubt || copy.term.is_some())
-            }
+            Ok(Some((copy, false))) => Memory::new(copy.term, copy.shows_takeover()),
             Ok(None) => Memory::new(None, false),
             Err(error) => {
                 tracing::warn!(%error, path = ?self.0, "the record of terms cannot be read");
                 return None;
             }
         };
-        let is_behind = number(kept.term) < number(logged);
-        Some(if is_behind { Memory::new(logged, had_record || kept.is_in_doubt) } else { kept })
+        let is_behind = number(kept.term) < number(trace.term)
+            || (trace.needs_record && !kept.shows_takeover());
+        let is_in_doubt = trace.needs_record || kept.is_in_doubt;
+        Some(if is_behind { Memory::new(trace.term, is_in_doubt) } else { kept })
     }
 
     /// The memory, and whether the file is the one that was written.

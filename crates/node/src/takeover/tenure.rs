@@ -8,7 +8,7 @@ use std::sync::Arc;
 use kestrel_protocol::{NodeKeys, Term, Time};
 use kestrel_shred::Slot;
 
-use super::record::{Memory, Record};
+use super::record::{Memory, Record, Trace};
 use super::writer::Writer;
 use super::{Claim, HostKeys, TakeoverError};
 use crate::config::Config;
@@ -40,23 +40,19 @@ pub(crate) struct Tenure {
 }
 
 impl Tenure {
-    /// `logged` is the term in the data folder, and whether the record had that too.
-    pub(crate) fn open(
-        config: &Config,
-        host: HostKeys,
-        logged: Option<(Term, bool)>,
-        now: Time,
-    ) -> Self {
+    /// `logged` is what the data folder shows.
+    pub(crate) fn open(config: &Config, host: HostKeys, logged: Trace, now: Time) -> Self {
         let record = Record::of(config, host.validator.key);
-        let former = || Some((Record::former_term(config, host.validator.key)?, true));
-        let (logged, had_record) = logged.or_else(former).unzip();
-        let recalled = record.recall(logged, had_record == Some(true));
-        let memory = recalled.unwrap_or_else(|| Memory::new(logged, true));
+        let former =
+            logged.term.is_none().then(|| Record::former_trace(config, host.validator.key));
+        let trace = former.flatten().unwrap_or(logged);
+        let recalled = record.recall(trace);
+        let memory = recalled.unwrap_or_else(|| Memory::new(trace.term, true));
         // A record that cannot be read now may be readable at the next start, and so is left alone.
         // A failure to write is logged, and the data folder still has the term.
-        let was_saved = recalled.is_some_and(|it| it.term.is_some() && record.write(it).is_ok());
+        let was_saved = recalled.is_some_and(|it| it.shows_takeover() && record.write(it).is_ok());
         let mirror = Record::mirror(config, host.validator.key);
-        let needs_mirror = recalled.is_some_and(|it| it.term.is_some()) && mirror.is_kept();
+        let needs_mirror = recalled.is_some_and(|it| it.shows_takeover()) && mirror.is_kept();
         let mut writer = Writer::new(record, mirror);
         if needs_mirror {
             writer.write(memory, Reply::new().0);

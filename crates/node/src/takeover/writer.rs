@@ -57,7 +57,7 @@ fn start([record, mirror]: [Record; 2]) -> Result<(Sender<Job>, Receiver<()>), T
         for (memory, reply) in jobs {
             let written = record.write(memory);
             let (under_way, copied) = crossbeam_channel::bounded(0);
-            if memory.term.is_some() && to_mirror.send((memory, under_way)).is_ok() {
+            if memory.shows_takeover() && to_mirror.send((memory, under_way)).is_ok() {
                 let _ = copied.recv_timeout(MIRROR_PATIENCE);
             }
             let _ = reply.send(written.map_err(Into::into));

@@ -1,12 +1,16 @@
 //! A spare takes over from a validator that holds its own signing key, and a key that is in use twice stops signing.
 
 use std::net::Ipv4Addr;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 
 use kestrel_node::protocol::{Instructions, PublishError, Write};
 use kestrel_node::{
     BlockRef, Config, Error, FeedPolicy, Lane, Node, NotReady, ScheduleKind, SecretKey,
     SignerFault, Slot, StartError, TakeoverError, Term, Ticket, generate_key,
 };
+use kestrel_store::OsDisk;
+use kestrel_testkit::FillingDisk;
 
 use crate::rig::*;
 
@@ -433,6 +437,96 @@ fn a_host_that_has_signed_a_slot_of_the_far_future_does_not_hand_over_to_silence
         let refusal = old.hand_over(&spare.unwrap().bid().await?).await.unwrap_err();
         assert!(refusal.to_string().contains("--force"), "{refusal}");
         assert!(!old.status().await?.stands_by);
+        Ok(())
+    });
+}
+
+// Bug 1347.
+#[test]
+fn a_term_from_a_release_that_kept_no_record_does_not_count_in_a_restored_folder() {
+    for option in ["-a", "-r"] {
+        run(async {
+            let Hosts { old, spare, rig, peer: _peer } = Hosts::start(1).await?;
+            let term = Term { number: 1, holder: spare.spare_key().unwrap(), floor: Slot(0) };
+            old.shutdown().await;
+            spare.shutdown().await;
+            let instructions = Instructions { term: Some(term), ..Instructions::default() };
+            store(&rig, SPARE, &[Write::Instructions(instructions)]);
+            let (folder, backup) =
+                (&config(&rig, SPARE).data_dir, rig.folder.path().join("backup"));
+            std::fs::rename(folder, &backup).unwrap();
+            let copied =
+                std::process::Command::new("cp").arg(option).args([&backup, folder]).status();
+            assert!(copied.unwrap().success());
+            for _ in 0..2 {
+                let spare = start(config(&rig, SPARE)).await?;
+                assert!(spare.status().await?.stands_by, "after cp {option}");
+                spare.shutdown().await;
+            }
+            Ok(())
+        });
+    }
+}
+
+// The rest of bug 1103.
+#[test]
+#[should_panic(expected = "the other validator stands by")]
+fn a_validator_does_not_go_by_another_validators_term_that_an_earlier_release_has_stored() {
+    run(async {
+        let hosts = Hosts::start(1).await?;
+        let term = Term { number: 1, holder: hosts.spare.spare_key().unwrap(), floor: Slot(0) };
+        hosts.peer.shutdown().await;
+        let instructions = Instructions { term: Some(term), ..Instructions::default() };
+        store(&hosts.rig, 1, &[Write::Instructions(instructions)]);
+        let peer = start(config(&hosts.rig, 1)).await?;
+        assert!(!peer.status().await?.stands_by, "the other validator stands by");
+        Ok(())
+    });
+}
+
+// Bug 1103.
+#[test]
+fn a_validator_does_not_go_by_the_term_in_a_folder_that_was_another_validators() {
+    run(async {
+        let Hosts { rig, old, peer, spare } = Hosts::start(1).await?;
+        spare.take_over(&old.hand_over(&spare.bid().await?).await?).await?;
+        old.allow_signing_from(Slot(1)).await?;
+        old.shutdown().await;
+        peer.shutdown().await;
+        let on_old_folder = async |index: usize| {
+            let mut config = config(&rig, index);
+            config.data_dir = rig.config(0).data_dir;
+            config.terms_dir = Some(rig.folder.path().join(format!("new-terms-{index}")));
+            let node = start(config).await?;
+            let status = node.status().await?;
+            node.shutdown().await;
+            Ok::<_, Error>(status.stands_by)
+        };
+        assert!(!on_old_folder(1).await?, "the other validator stands by");
+        assert!(on_old_folder(0).await?, "the folder has lost its own validator's term");
+        Ok(())
+    });
+}
+
+// Bug 1431.
+#[test]
+fn a_takeover_that_cannot_be_saved_says_that_the_node_is_the_validator_all_the_same() {
+    static IS_FULL: AtomicBool = AtomicBool::new(false);
+    run(async {
+        let Hosts { rig, old, peer: _peer, spare } = Hosts::start(1).await?;
+        spare.shutdown().await;
+        let mut config = config(&rig, SPARE);
+        config.disk = Some(std::sync::Arc::new(FillingDisk::new(OsDisk, || IS_FULL.load(SeqCst))));
+        let spare = start(config).await?;
+        let answer = old.hand_over(&spare.bid().await?).await?;
+        IS_FULL.store(true, SeqCst);
+        let failure = spare.take_over(&answer).await.unwrap_err().to_string();
+        assert!(!spare.status().await?.stands_by);
+        assert!(failure.contains("has become the validator, in term 1"), "{failure}");
+        IS_FULL.store(false, SeqCst);
+        while spare.take_over(&answer).await.is_err() {
+            pause().await;
+        }
         Ok(())
     });
 }

@@ -3,20 +3,31 @@
 use kestrel_ledger::io::storage::Term;
 use kestrel_link::cluster::auth::NodeKeys;
 use kestrel_link::time::Time;
+use kestrel_shred::PublicKey;
 
 use crate::protocol::Protocol;
 
 impl Protocol {
     /// The latest takeover that the node knows of.
     pub fn term(&self) -> Option<Term> {
-        self.ledger.term()
+        self.ledger.term().filter(|it| it.number == self.link.env.term)
+    }
+
+    /// Leaves the stored term where it is, and goes by none, since that is another validator's.
+    pub fn ignore_stored_term(&mut self) {
+        self.link.env.term = 0;
     }
 
     /// Stores a term, and raises the floor to the term's. A process that has no floor still needs one.
     /// `has_record` says whether the host has the term outside its data folder too.
-    pub fn record_term(&mut self, term: Term, has_record: bool) {
-        self.link.env.term = term.number;
-        self.ledger.record_term(&self.link, &mut self.broadcast, term, has_record);
+    pub fn record_term(
+        &mut self,
+        term: Option<Term>,
+        has_record: bool,
+        validator: Option<PublicKey>,
+    ) {
+        self.link.env.term = term.map_or(0, |it| it.number);
+        self.ledger.record_term(&self.link, &mut self.broadcast, term, has_record, validator);
         self.take_outputs();
     }
 

@@ -126,7 +126,7 @@ impl Merger {
         let mut state = self.reader.shared.state.lock();
         let is_wanted = match &record {
             Record::Instructions(other) => {
-                // A term names no validator, and the copy may be another's. Each host has its own record of terms.
+                // A term may name no validator, and the copy may be another's. Each host has its own record of terms.
                 let floor =
                     Instructions { signing_floor: other.signing_floor, ..Instructions::default() };
                 state.instructions = with_limits_of(&state.instructions, &floor);
@@ -262,7 +262,9 @@ fn with_limits_of(instructions: &Instructions, other: &Instructions) -> Arc<Inst
     let signing_floor = instructions.signing_floor.max(other.signing_floor);
     let term = other.term.into_iter().chain(instructions.term).max_by_key(|term| term.number);
     let term_has_record = instructions.term_has_record || other.term_has_record;
-    Arc::new(Instructions { signing_floor, term, term_has_record, ..instructions.clone() })
+    let is_own = term == instructions.term && (term.is_some() || instructions.term_has_record);
+    let term_of = if is_own { instructions.term_of } else { other.term_of };
+    Arc::new(Instructions { signing_floor, term, term_has_record, term_of, ..instructions.clone() })
 }
 
 /// Whether an epoch governs only slots that no held one does, or is a held one with a later end.

@@ -174,11 +174,16 @@ mod tests {
     }
 
     #[test]
-    fn a_lost_record_is_made_again_from_the_other() {
+    fn a_lost_record_is_made_again_from_the_shared_one_and_that_only_on_the_operators_word() {
         let folder = folder_with_a_new_key();
         open(&folder).unwrap().admit(&block(7, 1)[0]).unwrap();
         for lost in ["record".into(), format!("key.slots/{KEY}/{CLUSTER}"), "record".into()] {
-            fs::remove_file(folder.path().join(lost)).unwrap();
+            let path = folder.path().join(&lost);
+            fs::remove_file(&path).unwrap();
+            if lost != "record" {
+                assert!(open(&folder).is_err());
+                fs::write(path, "none\n").unwrap();
+            }
             assert!(open(&folder).unwrap().admit(&block(7, 2)[0]).is_err());
         }
         open(&folder).unwrap().admit(&block(8, 1)[0]).unwrap();

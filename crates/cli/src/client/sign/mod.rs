@@ -4,6 +4,7 @@ mod entry;
 mod files;
 mod guard;
 mod records;
+mod unused;
 
 use std::convert::Infallible;
 use std::io::{self, Write};
@@ -211,6 +212,13 @@ async fn answer(
         SignerTask::Sign(request, host) => {
             let answer = guard.admit_for(&request, host).map(|()| key.sign(&request.message()));
             requests.answer(&request, answer.map_err(refuse)).await;
+        }
+        SignerTask::Claim(begun) if requests.is_from_old_host() => {
+            let term = guard.records.update(|entry| {
+                entry.meet_node(Some(begun), false);
+                Ok(entry.latest_term().unwrap_or(begun))
+            });
+            requests.answer_claim(term.map_err(refuse)).await;
         }
         SignerTask::Claim(claim) => {
             let has_stopped = requests.old_host_has_stopped();

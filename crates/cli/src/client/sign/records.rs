@@ -18,21 +18,21 @@ use kestrel_shred::{ClusterId, PublicKey, Slot};
 
 use super::entry::{Author, Entry, IN_A_NODE, REMEDY, parse_term};
 use super::files::{OwnRecord, SharedRecord, if_found, name};
-
-/// The record, in a key's directory, that stands for every cluster which has none yet.
-const OTHER_CLUSTERS: &str = "other-clusters";
+use super::unused::{UnusedNote, Word};
 
 /// Notes that `key`, which has just been written to `key_file`, has signed nothing.
 pub fn note_new_key(key_file: &Path, key: PublicKey) -> Result<()> {
     let dir = slots_dir(key_file).join(key.to_string());
     fs::create_dir_all(&dir).and_then(|()| sync_name(&dir)).with_context(|| name(&dir))?;
-    SharedRecord(dir.join(OTHER_CLUSTERS)).write(Entry::default())
+    UnusedNote::within(&dir).create()
 }
 
 /// Notes that `key` is about to sign inside a node, so that no signer goes by what its records say.
 pub fn note_use_in_node(key_file: &Path, key: PublicKey, cluster: ClusterId) -> Result<()> {
     let dir = slots_dir(key_file).join(key.to_string());
     let path = dir.join(cluster.to_string());
+    // The node may be unable to write here. The record below then keeps a signer from reading the note.
+    let _ = UnusedNote::within(&dir).withdraw(cluster);
     let has_records = dir.is_dir() || default_record(key_file).exists();
     if !has_records || fs::read(&path).is_ok_and(|line| line == IN_A_NODE.as_bytes()) {
         return Ok(());
@@ -87,15 +87,19 @@ pub fn migrate_record(
         make().with_context(|| name(&slots))?;
     }
     let shared = SharedRecord(slots.join(key.to_string()).join(cluster.to_string()));
-    // A key on a read-only path has only the signer's own record.
-    if own.is_none() || shared.0.exists() {
+    let write_shared = || {
         let _lock = shared.lock()?;
         let entry = match shared.read()? {
             Some((entry, Author::EarlierRelease)) => entry,
             Some(found) => unless_copied(found, &shared.0)?,
             None => Entry::default(),
         };
-        shared.write(Entry { highest: entry.highest.max(highest), ..entry })?;
+        shared.write(Entry { highest: entry.highest.max(highest), ..entry })
+    };
+    match write_shared() {
+        // A key on a read-only path has only the signer's own record.
+        Err(error) if is_read_only(&error) && own.is_some() && !shared.0.exists() => {}
+        written => written?,
     }
     own.map_or(Ok(()), |own| own.write(highest))?;
     Ok(Records::open(key_file, key, &own_path, cluster)?.highest())
@@ -121,7 +125,7 @@ pub(super) struct Records {
 }
 
 impl Records {
-    /// Opens both records, makes either from the other if need be, and locks the signer's own.
+    /// Opens both records, makes them if need be, and locks the signer's own.
     pub(super) fn open(
         key_file: &Path,
         key: PublicKey,
@@ -156,7 +160,9 @@ impl Records {
             shared.0.display(),
             own_path.display()
         );
-        let (shared, _attendance, highest) = match (join(&shared, own_entry), own_entry) {
+        let note = UnusedNote::within(&dir);
+        let joined = join(&shared, own_entry, || note.word_on(cluster));
+        let (shared, _attendance, highest) = match (joined, own_entry) {
             (Err(error), Some(own)) if is_read_only(&error) && !shared.0.try_exists()? => {
                 (None, None, unless_copied(own, own_path)?.highest)
             }
@@ -165,6 +171,10 @@ impl Records {
                 (Some(shared), Some(attendance), entry.highest)
             }
         };
+        note.withdraw(cluster).with_context(|| {
+            let note = name(note.path());
+            format!("{note} says that the key has never signed, and cannot be changed: remove it")
+        })?;
         let own = own.map_or_else(|| OwnRecord::create(own_path, highest), Ok)?;
         own.write(highest)?;
         Ok(Self { own, shared, _attendance, served: None, highest })
@@ -252,14 +262,22 @@ impl Records {
 }
 
 /// Brings the shared record up to a starting signer's `own`, stamps it, and [attends](SharedRecord::attend) it.
-fn join(shared: &SharedRecord, own: Option<(Entry, Author)>) -> Result<(Entry, File)> {
+fn join(
+    shared: &SharedRecord,
+    own: Option<(Entry, Author)>,
+    read_note: impl FnOnce() -> Result<Word>,
+) -> Result<(Entry, File)> {
     let _lock = shared.lock()?;
-    let found = match shared.read()?.or(own) {
-        None => SharedRecord(shared.0.with_file_name(OTHER_CLUSTERS)).read()?,
-        found => found,
+    // What a signer has written to its own record lacks the other signers' slots, and the term.
+    let found = match shared.read()?.or(own.filter(|it| it.1 != Author::Signer)) {
+        Some(found) => found,
+        None => match read_note()? {
+            Word::Unused => (Entry::default(), Author::Signer),
+            Word::Copied => (Entry::default(), Author::Copier),
+            // Earlier releases gave a new key only an empty directory, which looks like a lost record.
+            Word::Unknown => (Entry::default(), Author::EarlierRelease),
+        },
     };
-    // Earlier releases gave a new key only an empty directory.
-    let found = found.unwrap_or((Entry::default(), Author::EarlierRelease));
     let mut entry = unless_copied(found, &shared.0)?;
     let (attendance, was_attended) = shared.attend()?;
     entry.has_served &= was_attended;
@@ -364,6 +382,29 @@ mod tests {
         let (key_file, key) = (dir.join("key"), kestrel_node::generate_key().public());
         note_new_key(&key_file, key).unwrap();
         Records::open(&key_file, key, &dir.join("own"), ClusterId([1; 32])).unwrap()
+    }
+
+    // Bugs 1341 and 1342.
+    #[test]
+    fn neither_an_idle_signers_record_nor_the_note_of_a_new_key_stands_in_for_a_lost_shared_record()
+    {
+        let dir = tempfile::tempdir().unwrap();
+        let (key_file, key) = (dir.path().join("key"), kestrel_node::generate_key().public());
+        note_new_key(&key_file, key).unwrap();
+        let open = |own: &str, cluster| {
+            Records::open(&key_file, key, &dir.path().join(own), ClusterId([cluster; 32]))
+        };
+        let note = UnusedNote::within(&slots_dir(&key_file).join(key.to_string()));
+        let backup = fs::read(note.path()).unwrap();
+        let shared = open("idle", 1).unwrap().shared.unwrap();
+        open("busy", 1).unwrap().claim(Slot(5), None).unwrap();
+        fs::remove_file(shared.0).unwrap();
+        for cluster in 2..20 {
+            assert_eq!(open(&cluster.to_string(), cluster).unwrap().highest(), None);
+        }
+        assert!(open("idle", 1).is_err() && open("new", 1).is_err());
+        fs::write(note.path(), backup).unwrap();
+        assert!(open("idle", 1).is_err() && open("new", 1).is_err());
     }
 
     // Bug 943.
