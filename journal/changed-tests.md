@@ -94,3 +94,5 @@ These were read in the same way, by a model that wrote none of them. No test was
 | `large_blocks_that_outrun_their_openings_…`, `each_copy_makes_up_for_the_objects_…` | evidence, store | One more case, and one more assertion. |
 | `assert_no_limit` and `share_delivered` | late blocks | A lane's figure is multiplied by the lanes (781). The bounds on the whole are the same. |
 | the planner's `Case` | capacity | The planner now gets the slot length that the simulator uses. |
+| `a_lost_record_is_made_again_from_the_other` | signing | It expected a lost shared record to be made again unasked, which is bug 1342. Renamed, it now expects a refusal, and then asserts the same as before. |
+| `used_key_passes_for_new.py`, `restored_record_passes.py` | signing | The first also restores a file that differs, as rsync does, and accepts a signer that refuses a read-only note. The second removes that note first, as the guide now says (1341). |
