@@ -1,26 +1,15 @@
-# 232. Thousands of refusals at once do not all reach a subscriber (open, as part of bug 216)
+# 232. Thousands of refusals at once did not all reach a subscriber
 
-## How it showed
+**Seen** by an independent tester of the fix of bug 216, on real processes. Of 16,000 roots that were taken back at once, a subscriber that resumed when it was cut off got 6,898 refusals, and no error.
+It outlasted bug 216, as part of which it was listed: the script below got 7,997 of 60,000.
 
-An independent tester of the fix of bug 216 found it on real processes, at `f97f98a`.
-16,000 roots that nobody has were named, and taken back at once. A subscriber that resumed when it was cut off got 6,898 refusals. With 6,000 it got all.
+**Cause.** A subscriber may be 4,096 events behind, and a replay had only the refusals among the latest 2,048 events. Any 2,048 other events also pushed out a single refusal.
 
-## Cause
+**Fix.** Each lane remembers its refusals, each with the root that followed it. A replay first gives all those after the subscriber's root.
+Beyond 131,072, which lanes share down to 8,192 each, a new refusal drops the oldest that a root has followed. A replay that needs one of those fails with `OUT_OF_RANGE`.
+Refusing a few hundred at a time was not built, since it would not help a subscriber that is away.
 
-A subscriber may be 4,096 events behind, and a replay has only the latest 2,048 refusals.
+**Tests.** `tests/bugs/clients/taken_back_roots_go_untold.py` failed before. `a_replay_has_every_refusal_since_the_subscribers_root_or_learns_that_it_has_not` checks the bound.
 
-## Fix
-
-None. Naming such a root again gives its outcome. Left to try: refuse them a few hundred at a time.
-
-## Tests
-
-It has none of its own. That of bug 216, which is expected to fail, shows a root without an outcome.
-
-## Cost
-
-None.
-
-## Failed tries
-
-None was built.
+**Cost.** 56 bytes for each refusal, [without a bound while the root stands still](1470-waiting-roots-have-no-bound.md), and 40 in each replay that needs it.
+A subscriber that cannot name a later root gets them all again whenever it resumes. A restart forgets the refusals, as it does the requests.

@@ -33,7 +33,7 @@ impl Subscription {
     /// has stopped. Either comes after all the events that were queued, and every later call
     /// returns it again. [`Error::Damaged`] if the replay needs a damaged block that no peer has sent
     /// within 10 s; the next call waits again. [`Error::Forgotten`] if the replay would lack some missing
-    /// slots, and [`Error::BeforeStart`] if it would lack roots; the next call goes on without those.
+    /// slots or refused roots, and [`Error::BeforeStart`] if it would lack roots; the next call goes on without those.
     pub async fn next(&mut self) -> Result<TimedEvent, Error> {
         let mut timed = self.next_by_place().await.map_err(|it| it.in_slots(self.lanes))?;
         timed.event.renumber(self.lanes);

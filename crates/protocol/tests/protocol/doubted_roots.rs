@@ -325,3 +325,18 @@ fn a_wrong_root_that_seventeen_thousand_were_named_after_gets_its_outcome_on_ask
     let outcome = net.with(6, |it, now| it.set_root(now, wrong));
     assert_eq!(outcome, Err(RootError::Backwards { root: second, asked: wrong }));
 }
+
+// Bug 1470.
+#[test]
+#[should_panic(expected = "the waiting roots have no bound")]
+fn the_roots_that_wait_take_bounded_memory() {
+    let (mut net, _) = two_blocks(&[]);
+    net.nodes[6].linked = false;
+    let [_, growth] = [100..150_000, 150_000..200_000].map(|slots| {
+        let name = |it: &mut kestrel_protocol::Protocol, now| {
+            slots.for_each(|slot| _ = it.set_root(now, BlockRef::made_up(Slot(slot), 0)))
+        };
+        allocation_counter::measure(|| net.with(6, name)).bytes_current
+    });
+    assert!(growth < 1_000_000, "the waiting roots have no bound: {growth} bytes more");
+}

@@ -5,9 +5,9 @@
 //! by slot, the events that the node no longer remembers. Then it gives the remembered events, all
 //! of which happened later.
 //!
-//! A subscriber resumes from the last root that it saw. Three things about earlier slots can have
+//! A subscriber resumes from the last root that it saw. Four things about earlier slots can have
 //! happened since: a proof can come at any time, a slot that had not ended or been opened when that root was set is
-//! reported missing only later, and blocks are pruned and voided. The replay includes them all.
+//! reported missing only later, roots are refused, and blocks are pruned and voided. The replay includes them all.
 //!
 //! Each lane has a replay of its own.
 //!
@@ -74,6 +74,7 @@ enum Fact {
     Complete(BlockRef),
     Connected(BlockRef),
     Rooted(BlockRef),
+    Refused(BlockRef),
     Proof(Slot, PublicKey),
     /// The slot was completed, or reported missing or invalid.
     Verdict(Slot),
@@ -87,6 +88,7 @@ fn facts(event: &Event) -> Vec<Fact> {
         }
         Event::Connected(block) => vec![Fact::Connected(block)],
         Event::Rooted(block) => vec![Fact::Rooted(block)],
+        Event::RootRefused(block) => vec![Fact::Refused(block)],
         Event::Equivocation(ref proof) | Event::UnconfirmedProof(ref proof) => {
             vec![Fact::Proof(proof.slot(), proof.signer())]
         }
@@ -112,7 +114,7 @@ impl Snapshot {
     /// The first `count` slots from `first` on that get a verdict.
     fn judged_from(&self, first: Slot, count: usize) -> Vec<Slot> {
         let first = first.max(self.judged.start);
-        let reported = self.verdicts.slots_from(self.cluster.lanes(), first).take(count);
+        let reported = self.verdicts.slots_from(first).take(count);
         let slots =
             BTreeSet::from_iter(self.schedule.judged_from(first).take(count).chain(reported));
         slots.into_iter().take_while(|slot| self.judged.contains(slot)).take(count).collect()
@@ -304,6 +306,8 @@ pub(crate) struct Replay {
     dropped: Option<Reply<VecDeque<TimedEvent>>>,
     /// The slots that were opened behind the subscriber's root, and whose verdicts are not among `recent`.
     late: VecDeque<Slot>,
+    /// The roots that have been refused since the subscriber's root, and are not among `recent`.
+    refused: VecDeque<BlockRef>,
     /// What the subscriber is yet to be told that the replay lacks.
     lack: Option<Error>,
     /// The slot after the lane's root, if there are other replays.
@@ -339,6 +343,8 @@ impl Replay {
         late.retain(|&it| {
             it >= protocol.start_slot_of(lane) && !remembered.contains(&Fact::Verdict(it))
         });
+        let (mut refused, refusals_whole_from) = source.verdicts[lane].refusals(resume);
+        refused.retain(|&it| !remembered.contains(&Fact::Refused(it)));
         let snapshot = Arc::new(Snapshot {
             lane,
             from,
@@ -363,7 +369,8 @@ impl Replay {
             recent,
             dropped,
             late: late.into(),
-            lack: lack.or(whole_from.map(Error::Forgotten)),
+            refused,
+            lack: lack.or(whole_from.max(refusals_whole_from).map(Error::Forgotten)),
             gap_from: (source.replays > 1).then_some(after_root),
             has_left_gap: false,
         }
@@ -372,7 +379,8 @@ impl Replay {
     /// The memory that its copies of the forks and the verdicts take.
     pub(super) fn bytes(&self) -> usize {
         let forks = self.snapshot.forks.blocks.capacity() * size_of::<Fork>();
-        forks + self.snapshot.verdicts.bytes() + self.late.capacity() * size_of::<Slot>()
+        let refused = self.refused.capacity() * size_of::<BlockRef>();
+        forks + refused + self.snapshot.verdicts.bytes() + self.late.capacity() * size_of::<Slot>()
     }
 
     /// Whether `event` settles a slot after the one that the subscriber asked for.
@@ -406,6 +414,8 @@ impl Replay {
         // These come first, since a subscriber that is cut off resumes from the latest root that it has seen.
         if let Some(slot) = self.late.pop_front() {
             return Ok(Some(self.snapshot.timeless(Event::Missing(slot))));
+        } else if let Some(block) = self.refused.pop_front() {
+            return Ok(Some(self.snapshot.timeless(Event::RootRefused(block))));
         } else if let Some(reading) = &mut self.dropped {
             let dropped = reading.await;
             self.dropped = None;

@@ -9,6 +9,7 @@
 mod coming_start;
 mod gap;
 mod lane;
+mod refusals;
 pub(crate) mod verdicts;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -34,6 +35,11 @@ pub(crate) struct Resume {
 }
 
 impl Resume {
+    /// Whether the subscriber is owed nothing that was told before the root in this slot.
+    fn has_passed(self, root: Slot) -> bool {
+        root < self.from || (root == self.from && self.has_seen_root)
+    }
+
     /// Whether a chain that begins with `start` lacks a root that the subscriber is owed.
     fn has_gap_before(self, start: &BlockInfo) -> bool {
         self.has_seen_root && start.parent.is_some_and(|it| it.slot > self.from)
