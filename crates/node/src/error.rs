@@ -113,8 +113,8 @@ pub enum Error {
     #[error("the subscriber fell too far behind; subscribe again from the last rooted slot")]
     Lagged,
     #[error(
-        "the node has forgotten which of the slots before {0} were missing; subscribe from that slot, and read \
-         the rooted blocks before it with GetBlocks (Node::rooted_chain)"
+        "the node has forgotten which of the slots before {0} were missing, or which roots it refused then; subscribe \
+         from that slot, and read the rooted blocks before it with GetBlocks (Node::rooted_chain)"
     )]
     Forgotten(Slot),
     #[error(
