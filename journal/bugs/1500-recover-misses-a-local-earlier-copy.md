@@ -1,0 +1,7 @@
+# Bug 1500: `recover` misses an earlier copy in the folder itself (open)
+
+- **Found by:** an independent test of the fix of bug 1137.
+- **How it showed:** A node without an archive had stored a final block twice. Once the later copy was damaged, or its segment was lost, the block gave `DATA_LOSS` after `kestrel recover`, although the earlier copy was sound.
+  A recovery without the checkpoint found that copy.
+- **Cause:** `Stock::skipped_by` counts no segment as skipped unless one is in the archive. So neither a damaged later copy nor a lost segment starts the second pass.
+- **Test:** `tools/recover_misses_a_local_earlier_copy.py`, which is expected to fail.
