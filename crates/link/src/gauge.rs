@@ -42,6 +42,8 @@ const BYTES_PER_PROBE: u64 = 128 << 10;
 const LAP: Duration = PROBE_SPACING.saturating_mul(PANEL as u32);
 /// A queue is to be gone in this time, and no rate is an average over much more.
 const DRAIN_TIME: Duration = LAP.saturating_mul(4);
+/// A node that has not read its socket for this long was not running, so that time says nothing of what it carries.
+const STALL: Duration = DRAIN_TIME.saturating_mul(2);
 /// Once a measurement is old, the node is taken to carry this many times what it has carried without a queue.
 const HEADROOM: f64 = 1.25;
 /// Harm counts for this long. A node that keeps within its limit sees none, and must not need more to find it again.
@@ -155,6 +157,8 @@ pub struct Gauge {
     slow_start_from: Time,
     /// Since when every reading has left a queue in the socket.
     behind_since: Option<Time>,
+    /// How long the node has been at work on that queue. A gap between two readings counts as a lap at most.
+    worked_behind: Duration,
     /// The latest rate of all traffic but repair.
     live: Option<Seen>,
 }
@@ -202,17 +206,33 @@ impl Gauge {
     /// Notes for how long the packets may have waited that the driver has just left in the socket. While they do wait,
     /// the [slow start](Self::slow_start) runs backwards, so that repair has given way before a queue stands.
     pub(crate) fn note_backlog(&mut self, now: Time, backlog: Duration) {
-        let passed = (now - std::mem::replace(&mut self.read_at, now)).min(STANDING_QUEUE);
+        let passed = now - std::mem::replace(&mut self.read_at, now);
         self.behind_since = self.behind_since.or(Some(now)).filter(|_| backlog > STANDING_QUEUE);
+        self.worked_behind = match self.behind_since.is_some_and(|it| it < now) && passed < STALL {
+            true => self.worked_behind + passed.min(LAP),
+            false => Duration::ZERO,
+        };
+        // The answers to the probes wait in the socket too, and come too late to show the queue.
+        if self.is_starved(now)
+            && let Some(lap) = self.laps.back_mut()
+        {
+            lap.overflow = Some(Overflow::Receiving);
+        }
         if backlog > STANDING_QUEUE / 3 {
             let from = self.slow_start_from.max(now - SLOW_START);
-            self.slow_start_from = now.min(from + passed * BACKWARD_SPEED);
+            self.slow_start_from = now.min(from + passed.min(STANDING_QUEUE) * BACKWARD_SPEED);
         }
     }
 
     /// For how long the node has been reading its socket without catching up.
     pub fn behind_for(&self) -> Duration {
         self.read_at - self.behind_since.unwrap_or(self.read_at)
+    }
+
+    /// Whether the node runs, and yet cannot catch up with its socket. What it reads is then all that it carries, however
+    /// little that is. A burst or a stall leaves a queue that is soon read.
+    pub(crate) fn is_starved(&self, now: Time) -> bool {
+        self.worked_behind > DRAIN_TIME && now < self.read_at + STALL
     }
 
     /// The part of its declared rate at which this process asks for repair. If waves are reaching it,
@@ -264,7 +284,7 @@ impl Gauge {
 
     /// The seat of the panel that is to be probed now, unless traffic has only just begun.
     pub fn next_seat(&mut self, now: Time) -> Option<usize> {
-        let follows_pause = now > self.latest.at + LAP;
+        let follows_pause = now > self.latest.at + LAP && !self.is_starved(now);
         self.latest = Mark { at: now, traffic: self.traffic, ..Mark::default() };
         if follows_pause {
             self.laps.pop_back_if(|lap| !lap.marks.is_full());
@@ -320,8 +340,9 @@ impl Gauge {
     }
 
     /// Judges the laps of which most answers have come, or no more will. A node that carries less than
-    /// `least` is held up by something other than traffic, such as a stall of its machine.
+    /// `least` is held up by something other than traffic, such as a stall of its machine, unless it is starved.
     pub fn judge(&mut self, now: Time, least: Rate) {
+        let least = if self.is_starved(now) { Rate(0) } else { least };
         let is_over = |lap: &mut Lap| {
             lap.marks.is_full()
                 && (lap.answers() > PANEL / 2 || now > lap.marks[0].at + 2 * UNKNOWN_ROUND_TRIP)
@@ -508,6 +529,47 @@ mod tests {
             gauge.judge(now, Rate(0));
         }
         assert!(gauge.limit(Time(0) + PROBE_SPACING * 100).unwrap() < Rate::mbit(110));
+    }
+
+    /// Reads 4 Mbit/s in turns of 10 ms from `start`, for so many `turns`. The socket was last empty at `emptied`.
+    fn read_slowly(gauge: &mut Gauge, start: Time, turns: u32, emptied: Time) -> Time {
+        for now in (1..=turns).map(|nth| start + ms(10) * nth) {
+            gauge.traffic.received += 5_000;
+            gauge.note_backlog(now, now - emptied);
+            if now >= gauge.wake_at() && gauge.next_seat(now).is_some() {
+                gauge.laps.back_mut().unwrap().marks.push(gauge.latest);
+                gauge.judge(now, Rate::mbit(16));
+            }
+        }
+        start + ms(10) * turns
+    }
+
+    // Bug 652.
+    #[test]
+    fn a_node_that_never_catches_up_with_its_socket_carries_what_it_reads() {
+        let mut gauge = Gauge::new(Time(0));
+        let now = read_slowly(&mut gauge, Time(0), 600, Time(0));
+        assert!((Rate::mbit(3)..Rate::mbit(5)).contains(&gauge.limit(now).unwrap()));
+    }
+
+    #[test]
+    fn a_stall_is_not_taken_for_starvation_even_if_it_begins_during_a_backlog() {
+        for stall in [200, 500, 900, 10_000].map(ms) {
+            let mut gauge = Gauge::new(Time(0));
+            let now = read_slowly(&mut gauge, Time(0), 15, Time(0));
+            let now = read_slowly(&mut gauge, now + stall, 20, Time(0));
+            assert!(!gauge.is_starved(now), "after {stall:?}");
+        }
+    }
+
+    #[test]
+    fn a_long_stall_does_not_lower_the_limit_of_a_starved_node() {
+        let mut gauge = Gauge::new(Time(0));
+        let mut now = read_slowly(&mut gauge, Time(0), 600, Time(0)) + ms(10_000);
+        for _ in 0..600 {
+            now = read_slowly(&mut gauge, now, 1, Time(0));
+            assert!(gauge.limit(now) > Some(Rate::mbit(3)));
+        }
     }
 
     #[test]

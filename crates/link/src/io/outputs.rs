@@ -344,9 +344,13 @@ impl Outputs {
         Some(go_on)
     }
 
-    /// When recovery may go on, if live blocks have taken all that this node has been seen to carry.
+    /// When recovery may go on, if live blocks have taken all that this node has been seen to carry, or its whole processor.
     pub fn has_nothing_spare_until(&self, env: &Env) -> Option<Time> {
         let burst = STANDING_QUEUE / 2;
+        // Sending would take the time for reading, and would answer statuses that have grown stale in the socket.
+        if self.gauge.is_starved(env.now) {
+            return Some(env.now + burst);
+        }
         let is_busy = self.measured_link.backlog(env.now) > burst;
         is_busy.then(|| self.measured_link.drains_to(burst - DRAIN_STEP))
     }

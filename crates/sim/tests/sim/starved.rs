@@ -71,21 +71,29 @@ fn a_node_with_half_the_processor_that_it_needs_completes_a_quarter_of_the_block
     }
 }
 
+const STARVED_LANES: &str = "
+    slots = 60
+    slot_ms = 200
+    settle_s = 0
+    validators = { count = 8, stake = 'equal', cores = 1 }
+    lanes = { count = 4, slots_per_leader = 1 }
+    blocks = { size = '250kB', max = '1MB', feed = 'burst', finalize_after = 8 }
+    network = { latency = '0.1ms', link_mbit = 10000 }
+    fault = [{ kind = 'slow', pick = 'nodes:0,1,2,3,4,5,6,7', cpu_share = 0.02 }]
+";
+
+// Bug 652.
+#[test]
+fn what_starved_leaders_of_lanes_take_arrives() {
+    let share = on_time(&run(STARVED_LANES, &[]), 5 * SECOND);
+    assert!(share >= 0.9, "{share} of what the leaders took came on time");
+}
+
 // Bug 652.
 #[test]
 #[should_panic(expected = "of what the leaders took")]
-fn what_starved_leaders_of_lanes_take_arrives() {
-    let scenario = "
-        slots = 60
-        slot_ms = 200
-        settle_s = 0
-        validators = { count = 8, stake = 'equal', cores = 1 }
-        lanes = { count = 4, slots_per_leader = 1 }
-        blocks = { size = '250kB', max = '1MB', feed = 'burst', finalize_after = 8 }
-        network = { latency = '0.1ms', link_mbit = 10000 }
-        fault = [{ kind = 'slow', pick = 'nodes:0,1,2,3,4,5,6,7', cpu_share = 0.02 }]
-    ";
-    let share = on_time(&run(scenario, &[]), 5 * SECOND);
+fn what_leaders_take_arrives_where_the_nodes_carry_an_eighth_of_the_stream() {
+    let share = on_time(&run(STARVED_LANES, &["fault.0.cpu_share=0.01"]), 5 * SECOND);
     assert!(share >= 0.9, "{share} of what the leaders took came on time");
 }
 
