@@ -75,3 +75,12 @@ Together they pass the guide's 100 MB. Counting those too is left to try. There 
 The cost is that an overloaded transport must repair or fetch what it has dropped, and helps its wards less.
 
 With the final budget the script passed three runs of three, with 213, 201 and 182 MB against 264, 241 and 192. It did so only because many blocks were accepted: at a low rate the guide allows 152.
+
+## A bound on the mailbox, which was not enough either
+
+Under `heaptrack`, 40 of a node's 176 MB were pieces of blocks that waited for the packet thread, and 69 were its own blocks, which one long turn had taken together.
+The same workload completed hardly any block of another leader, which was [bug 652](652-starved-leaders-take-too-much.md).
+
+The mailbox now holds 2 MiB of blocks. In two runs each on a saturated machine, the highest peak was 193 and 186 MB without that bound, and 173 and 138 with it, where 152 are allowed.
+
+Presumably the rest of the pieces now wait in the API's windows, of 4 MiB for a call and 128 MiB for a connection. Nothing counts those, or the reader's 25 MB. The next step is to refuse a block before its bytes are read, while earlier ones have waited long.

@@ -1,7 +1,8 @@
 //! How other threads reach the packet thread: they post [`Mail`], and wake the thread if it sleeps.
 //!
 //! Clients share a fixed number of places in the mailbox, and wait when none is free. Costly commands
-//! have only one place between them, so a turn handles at most one before it reads the socket. The disk
+//! have only one place between them, so a turn handles at most one before it reads the socket. The bytes of blocks
+//! have a room of their own, for the same reason, and other commands do not wait for it. The disk
 //! threads and the signer never wait, because they post only one result for each thing that they were asked to do.
 
 use std::io::{self, PipeReader, PipeWriter, Read, Write};
@@ -21,8 +22,15 @@ use crate::net::socket::Socket;
 use crate::reply::{Replier, Reply};
 use crate::signer;
 
-/// The most client commands that may wait in the mailbox at once, besides a costly one.
+/// The most client commands that may wait in the mailbox at once, besides a costly one and the pieces of blocks.
 const MAX_QUEUED_COMMANDS: usize = 256;
+
+/// The most bytes of blocks that may wait at once, unless they are one piece. A turn codes and sends all that it finds, so
+/// without this bound each long turn would let more pile up for the next, and the thread would hardly read its socket.
+const MAX_QUEUED_BYTES: usize = 2 << 20;
+
+/// No piece counts for less, which bounds their number too.
+const LEAST_PIECE_BYTES: usize = MAX_QUEUED_BYTES / MAX_QUEUED_COMMANDS;
 
 /// Everything that can happen to the packet thread, besides packets and timers.
 pub(crate) enum Mail {
@@ -46,7 +54,9 @@ pub(crate) fn new() -> io::Result<(Mailer, Mailbox)> {
     let (sender, mail) = crossbeam_channel::unbounded();
     let places = Arc::new(Semaphore::new(MAX_QUEUED_COMMANDS));
     let costly_place = Arc::new(Semaphore::new(1));
-    Ok((Mailer { sender, places, costly_place, waker: waker.clone() }, Mailbox { mail, waker }))
+    let room_for_bytes = Arc::new(Semaphore::new(MAX_QUEUED_BYTES));
+    let mailer = Mailer { sender, places, costly_place, room_for_bytes, waker: waker.clone() };
+    Ok((mailer, Mailbox { mail, waker }))
 }
 
 /// The other threads' end of the mailbox. Mail that is posted after the node has stopped is dropped.
@@ -55,6 +65,7 @@ pub(crate) struct Mailer {
     sender: Sender<Mail>,
     places: Arc<Semaphore>,
     costly_place: Arc<Semaphore>,
+    room_for_bytes: Arc<Semaphore>,
     waker: Arc<Waker>,
 }
 
@@ -90,8 +101,14 @@ impl Mailer {
 
     /// Posts a command, once there is a place for it.
     pub(crate) async fn send(&self, command: Command) {
-        let places = if command.is_costly() { &self.costly_place } else { &self.places };
-        let place = places.clone().acquire_owned().await.ok();
+        let (places, needed) = match &command {
+            Command::AppendBlock(_, piece) => {
+                (&self.room_for_bytes, piece.len().clamp(LEAST_PIECE_BYTES, MAX_QUEUED_BYTES))
+            }
+            _ if command.is_costly() => (&self.costly_place, 1),
+            _ => (&self.places, 1),
+        };
+        let place = places.clone().acquire_many_owned(needed as u32).await.ok();
         self.post(Mail::Command(command, place));
     }
 
@@ -146,5 +163,45 @@ impl Mailbox {
         if !sources[0].revents().is_empty() {
             let _ = (&*pipe).read(&mut [0; 16]);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::pin::{Pin, pin};
+    use std::task::Context;
+
+    use kestrel_shred::Slot;
+
+    use super::*;
+    use crate::client::waiters::Attempt;
+
+    fn piece(len: usize) -> Command {
+        Command::AppendBlock(Attempt { slot: Slot(1), number: 0 }, vec![0; len].into())
+    }
+
+    fn is_posted(sending: Pin<&mut impl Future>) -> bool {
+        sending.poll(&mut Context::from_waker(std::task::Waker::noop())).is_ready()
+    }
+
+    // Bugs 561 and 652.
+    #[test]
+    fn a_turn_is_given_two_mebibytes_of_blocks_or_one_larger_piece() {
+        let (mailer, mailbox) = new().unwrap();
+        for (len, expected) in [(0, 256), (1 << 20, 2), (3 << 20, 1), (1 << 16, 32)] {
+            while is_posted(pin!(mailer.send(piece(len)))) {}
+            assert_eq!(mailbox.take().count(), expected, "pieces of {len} bytes");
+        }
+    }
+
+    #[test]
+    fn other_commands_pass_a_piece_that_waits_for_the_next_turn() {
+        let (mailer, mailbox) = new().unwrap();
+        assert!(is_posted(pin!(mailer.send(piece(2 << 20)))));
+        let mut waiting = pin!(mailer.send(piece(1)));
+        assert!(!is_posted(waiting.as_mut()));
+        assert!(is_posted(pin!(mailer.send(Command::Stop))));
+        assert_eq!(mailbox.take().count(), 2);
+        assert!(is_posted(waiting));
     }
 }
