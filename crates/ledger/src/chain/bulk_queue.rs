@@ -148,7 +148,10 @@ impl BulkQueue {
 
     pub fn put_off(&mut self, now: Time, forks: &Forks, set: Set) {
         self.take_back(&set);
-        self.insert(Age::of(forks, set.header().slot), set);
+        // A doomed set may have been fetched again already.
+        if self.age_of(&set).is_none() {
+            self.insert(Age::of(forks, set.header().slot), set);
+        }
         self.retry_at.get_or_insert(now + RETRY);
     }
 
@@ -204,4 +207,36 @@ fn keys_of(age: Age, slot: Slot) -> RangeInclusive<Key> {
 
 fn weight(set: &Set) -> usize {
     set.data().len().max(LEAST_BYTES)
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_shred::{ClusterId, CodingRule, Lanes, SecretKey, Shredder};
+
+    use super::*;
+    use crate::io::storage::Recovered;
+
+    // Bug 1410.
+    #[test]
+    fn a_doomed_set_that_is_put_off_does_not_take_the_place_of_its_second_copy() {
+        let (cluster, key) = (ClusterId([1; 32]), SecretKey::from_seed([1; 32]));
+        let mut shredder = Shredder::new(cluster, key, CodingRule::default(), Slot(1), None);
+        let set = shredder.next_set(b"bytes").set();
+        let forks = Forks::new(&Recovered::default(), Lanes::ONE);
+        for is_store_slow in [false, true] {
+            let (mut queue, out) = (BulkQueue::default(), &mut Actions::default());
+            queue.offer(out, &forks, set.clone());
+            queue.note_discard(Slot(1));
+            queue.offer(out, &forks, set.clone());
+            assert!(out.next_action().is_some());
+            queue.put_off(Time(0), &forks, set.clone());
+            if is_store_slow {
+                queue.tick(out);
+            }
+            while out.next_action().is_some() {
+                queue.finish(out, &set);
+            }
+            assert_eq!(queue.bytes(), 0);
+        }
+    }
 }
