@@ -26,6 +26,11 @@ if nothing else can move. So an outage does not spend it. The rule by which sets
   that they lacked had taken whatever the moves freed: a checkpoint of 1.5 MB and its reserve, on a disk of 5 MB. They now get a share.
 - Witnesses that got room only after their blocks were rooted stayed in the index for good, which grew to 2 MB of 10. They are dropped, as the root would have done.
 
+## On real file systems
+
+`tests/bugs/record/outage_fills_ext4_and_xfs.py` fills ext4 and XFS images of 320 MB during an outage, and kills and restarts one node on each while it is full. All four nodes reached
+the tip with no disk fault left. `store/full_xfs_restart.py`, which has no archive, passed too.
+
 ## What is left
 
 The index never moves, so a disk that it fills stays full. A file system with copy on write sets nothing aside.

@@ -16,6 +16,10 @@ const SMALL_COMMIT: u64 = 2 * PAGE as u64;
 /// So many forks can be rooted or pruned one by one on a full disk. Any more must share commits.
 const FORKS_ONE_BY_ONE: u64 = 1024;
 
+/// Their commits get at most this share of a disk that has an archive. A node that is behind holds hundreds of forks
+/// which it cannot root yet, and needs the space to catch up with them.
+const FORKS_SHARE: u64 = 16;
+
 /// More than the two copies of the record that roots or drops a block.
 const FORK_RECORDS: u64 = 128;
 
@@ -85,15 +89,15 @@ impl Reserve {
 
     /// The part that no seal or checkpoint gets, since another program may take whatever the file system is given back.
     pub fn never_lent(&self, state: &State) -> u64 {
-        let most = if self.disk_bytes == 0 { u64::MAX } else { self.disk_bytes / NEVER_LENT_SHARE };
-        let wanted = FOR_ARCHIVING + for_forks(state.forks.len() as u64);
+        let most = self.share_of_disk(NEVER_LENT_SHARE);
+        let wanted = FOR_ARCHIVING + self.for_forks(state);
         wanted.min(most).max(FOR_ARCHIVING).next_multiple_of(PAGE as u64)
     }
 
     /// The bytes that a write of this rank must leave, besides the upkeep.
     pub fn left_by(&mut self, rank: Rank, state: &State) -> u64 {
         self.expect(0, state);
-        let for_freeing = FREEING_COMMITS * SMALL_COMMIT + for_forks(state.forks.len() as u64);
+        let for_freeing = FREEING_COMMITS * SMALL_COMMIT + self.for_forks(state);
         let for_blocks = self.most_fork_bytes.min(3 * self.largest_block) / 8 * 9
             + FREEING_COMMITS * SMALL_COMMIT;
         match rank {
@@ -104,9 +108,15 @@ impl Reserve {
             Rank::Ordinary => for_freeing + for_blocks + WORKING_COMMITS * SMALL_COMMIT,
         }
     }
-}
 
-/// What it takes to root or prune so many forks.
-fn for_forks(forks: u64) -> u64 {
-    forks.min(FORKS_ONE_BY_ONE) * SMALL_COMMIT + forks * FORK_RECORDS
+    /// What it takes to root or prune the forks.
+    fn for_forks(&self, state: &State) -> u64 {
+        let forks = state.forks.len() as u64;
+        let commits = FORKS_ONE_BY_ONE.min(self.share_of_disk(FORKS_SHARE) / SMALL_COMMIT);
+        forks.min(commits) * SMALL_COMMIT + forks * FORK_RECORDS
+    }
+
+    fn share_of_disk(&self, share: u64) -> u64 {
+        if self.disk_bytes == 0 { u64::MAX } else { self.disk_bytes / share }
+    }
 }

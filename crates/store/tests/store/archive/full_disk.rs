@@ -83,6 +83,48 @@ fn witnesses_leave_most_of_a_disk_that_has_been_full_to_the_blocks() {
     assert!(used < capacity / 3, "{:?}", rig.frail.image().files());
 }
 
+/// Whether the next final block can be rooted, if the archiver is given a few steps.
+fn roots(rig: &mut Rig, block: &Block) -> bool {
+    (0..20).any(|_| {
+        _ = rig.archiver.step();
+        let writes = [block.final_writes(), vec![root([block])]].concat();
+        rig.frail.store.apply(&writes).pop().unwrap().is_ok()
+    })
+}
+
+// Bug 722.
+#[test]
+fn blocks_that_cannot_be_rooted_yet_leave_a_small_disk_the_space_to_catch_up() {
+    let capacity = 3_000_000;
+    let mut rig = start(Frail::new(), &FrailArchive::new(1), capacity);
+    rig.archiver.set_disk_space(capacity as u64, DiskSpace::Short);
+    for block in chain(1000..1400, None, 2000) {
+        rig.frail.store.apply(&block.writes());
+        rig.settle();
+    }
+    for block in chain(0..100, None, SET).chunks(1) {
+        rig.root(block);
+        rig.settle();
+    }
+}
+
+// Bug 660.
+#[test]
+#[should_panic(expected = "the index has filled the disk")]
+fn a_disk_that_is_smaller_than_the_index_of_its_chain_goes_on_rooting() {
+    let capacity = 300_000;
+    let mut rig = start(Frail::new(), &FrailArchive::new(1), capacity);
+    rig.archiver.set_disk_space(capacity as u64, DiskSpace::Short);
+    let blocks = chain(0..1500, None, 2000);
+    let rooted = blocks.iter().take_while(|block| roots(&mut rig, block)).count();
+    let index = rig.frail.image().bytes_under("/data/index".as_ref());
+    assert!(rooted == blocks.len() || index > capacity / 3, "stuck with an index of {index} bytes");
+    assert!(
+        rooted == blocks.len(),
+        "the index has filled the disk: {index} bytes, {rooted} blocks"
+    );
+}
+
 // Bug 1000.
 #[test]
 fn no_short_segment_is_sealed_once_the_disk_has_ample_space_again() {
