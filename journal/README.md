@@ -40,6 +40,7 @@ The [glossary](../docs/glossary.md) explains the terms. Older pages say *view* f
 | [every-want-gets-its-turn](every-want-gets-its-turn.md) | How are blocks that nobody has kept from starving the repair of others? |
 | [evidence-by-signer](evidence-by-signer.md) | How is evidence kept whatever its slot is doing, without letting a key fill the disk? |
 | [recovering-a-folder](recovering-a-folder.md) | How does `kestrel recover` keep all that any source still has? |
+| [room-for-orphans](room-for-orphans.md) | What bounds the blocks that do not connect while the archive is down? |
 | [the-way-out-of-a-full-disk](the-way-out-of-a-full-disk.md) | What must the reserve hold, so that a full disk always frees itself? |
 | [sets-and-records](sets-and-records.md) | How are a block's bytes told from records, and damage from a torn write? |
 | [recovery](recovery.md) | Who should send the extra shreds: the leader, or partners? |

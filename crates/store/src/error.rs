@@ -139,6 +139,14 @@ impl Error {
 }
 
 impl Error {
+    /// Whether a read has failed for a want of rights, memory or descriptors, which says nothing about the bytes.
+    pub(crate) fn is_refusal(&self) -> bool {
+        use io::ErrorKind::{OutOfMemory, PermissionDenied};
+        let Self::Io { cause, .. } = self else { return false };
+        matches!(cause.kind(), PermissionDenied | OutOfMemory)
+            || matches!(cause.raw_os_error(), Some(libc::EMFILE | libc::ENFILE))
+    }
+
     /// A start cannot tell a failed read that will pass from two bad sectors, so it names the way out of those.
     pub(crate) fn advising_recovery(self) -> Self {
         match self {

@@ -54,6 +54,7 @@ pub use archive::init::{archive_id, init_archive};
 pub use archive::link::ArchiveCounts;
 pub use archive::serving::{Download, Plan, Presence};
 pub use check::copies::Flaw;
+pub use check::recheck::Rechecker;
 pub use check::scrub::Scrubber;
 pub use check::verify::VerifyReport;
 pub use error::{Error, FORMAT};

@@ -265,6 +265,12 @@ pub struct Machine {
     pub was_full: bool,
     /// While this is set, not even space that a file has already can be allocated, as on a full XFS.
     pub allocates_nothing: bool,
+    /// While this is set, a file opens only for reading, as on a read-only mount.
+    pub is_read_only: bool,
+    /// Whether files claim to be read past every cache. That is true only until a sync has failed.
+    pub is_uncached: bool,
+    /// The files under this path may not be opened.
+    pub forbidden: Option<PathBuf>,
     /// The most bytes that can be allocated to one file.
     pub largest_file: Option<u64>,
     /// Is called before a file is opened, or else removed, and may keep that one call waiting.
@@ -351,6 +357,11 @@ impl Disk for FrailDisk {
     fn open(&self, path: &Path, access: Access) -> io::Result<Box<dyn DiskFile>> {
         self.begin_call(Some(access));
         self.machine().lookups += 1;
+        if self.machine().forbidden.as_ref().is_some_and(|it| path.starts_with(it)) {
+            return Err(ErrorKind::PermissionDenied.into());
+        } else if access != Access::Read && self.machine().is_read_only {
+            return Err(ErrorKind::ReadOnlyFilesystem.into());
+        }
         if access == Access::Write && self.machine().image.find(path).is_err() {
             self.has_room(0)?;
             let Machine { image, most_files, .. } = &mut *self.step()?;
@@ -506,6 +517,10 @@ impl DiskFile for FrailFile {
         let hole = Change::Punch(range.start as usize..range.end as usize);
         self.disk.step()?.image.change(self.inode, hole);
         Ok(())
+    }
+
+    fn is_uncached(&self) -> bool {
+        self.disk.machine().is_uncached
     }
 
     fn allocated(&self) -> io::Result<u64> {

@@ -135,7 +135,6 @@ fn new_blocks_over_the_limit_do_not_slow_the_catching_up_once_the_archive_is_bac
 
 // Bug 734.
 #[test]
-#[should_panic(expected = "over its limit")]
 fn blocks_that_never_connect_stay_within_the_limit_while_the_archive_is_down() {
     let mut net = Net::new(ScheduleKind::Clock);
     net.archive.shelf().fault = Some(ArchiveFault::Down);
@@ -143,6 +142,55 @@ fn blocks_that_never_connect_stay_within_the_limit_while_the_archive_is_down() {
     net.wait(1);
     net.grow(150, false);
     assert!(net.local_bytes() as u64 <= LIMIT_BYTES, "over its limit: {}", net.describe());
+}
+
+/// The archive is down, and blocks that never connect have had all their room. The next block begins another chain.
+fn full_of_orphans() -> Net {
+    let mut net = Net::new(ScheduleKind::Clock);
+    net.archive.shelf().fault = Some(ArchiveFault::Down);
+    net.tip = Some(BlockRef::made_up(net.slot.next(), 1));
+    net.wait(1);
+    net.grow(40, false);
+    assert!(!net.holds_tip(), "{}", net.describe());
+    net.tip = None;
+    net
+}
+
+// Bug 734.
+#[test]
+fn a_node_that_is_full_of_orphans_takes_blocks_that_connect_as_they_come() {
+    let mut net = full_of_orphans();
+    for _ in 0..60 {
+        net.grow(1, false);
+        assert!(net.holds_tip(), "{}", net.describe());
+    }
+}
+
+// Bug 734.
+#[test]
+fn a_node_that_is_full_of_orphans_takes_another_only_for_its_client_even_after_a_restart() {
+    let mut net = full_of_orphans();
+    net.restart();
+    net.tip = Some(BlockRef::made_up(net.slot, 2));
+    net.grow(1, false);
+    net.wait(20);
+    assert!(!net.holds_tip());
+    let troubled = net.handles().remove(TROUBLED);
+    net.call(troubled.await_block(net.tip.unwrap().id)).unwrap();
+}
+
+// Bug 734. The longer gap has more sets than two walks visit.
+#[test]
+fn a_node_that_is_full_of_orphans_closes_a_gap_of_any_length_without_a_root() {
+    for gap in [1, 1200] {
+        let mut net = full_of_orphans();
+        (net.is_cut_off, net.block_bytes) = (true, 100);
+        net.grow(gap, false);
+        net.wait(5);
+        net.is_cut_off = false;
+        net.grow(150, false);
+        assert_eq!(net.processes[TROUBLED].node.protocol().tip(), net.tip, "{}", net.describe());
+    }
 }
 
 #[test]
@@ -186,6 +234,68 @@ fn a_node_that_is_far_behind_a_halt_stays_within_its_limit_however_long_a_slow_a
         net.wait(1);
         let bytes = net.local_bytes() as u64;
         assert!(bytes <= LIMIT_BYTES, "{}", net.describe());
+    }
+}
+
+// Bug 321.
+#[test]
+#[should_panic(expected = "over its limit")]
+fn a_node_on_an_old_backup_fills_the_gaps_between_its_recent_blocks_within_its_limit() {
+    for schedule in [ScheduleKind::Clock, ScheduleKind::Consensus] {
+        let (mut net, limit) = (Net::new(schedule), 340_000);
+        (net.limit_bytes, net.block_bytes) = (Some(limit), 12_000);
+        net.restart();
+        net.grow(10, true);
+        let backup = net.disk().machine().image.after_power_cut(0);
+        net.grow(80, true);
+        net.processes.pop();
+        net.disk().machine().image = backup;
+        net.processes.push(net.start(TROUBLED));
+        net.peak_bytes = Some(0);
+        for slot in 0..52 {
+            net.is_cut_off = slot % 2 == 0;
+            net.grow(1, false);
+        }
+        net.grow(30, true);
+        assert_eq!(net.root_of(TROUBLED), net.tip, "{schedule:?}: {}", net.describe());
+        assert!(
+            net.peak_bytes <= Some(limit),
+            "{schedule:?}: over its limit: {:?}",
+            net.peak_bytes
+        );
+    }
+}
+
+// Bugs 562 and 726.
+#[test]
+fn catching_up_and_filling_in_neither_stall_nor_fail_a_write_however_the_archiver_is_timed() {
+    for seed in 0..std::env::var("SEEDS").map_or(6, |it| it.parse().unwrap()) {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let mut net = Net::new([ScheduleKind::Clock, ScheduleKind::Consensus][random.usize(..2)]);
+        net.limit_bytes = random.choice([0, 100_000, 580_000, LIMIT_BYTES / 2]);
+        net.block_bytes = random.usize(100..BLOCK_BYTES);
+        net.restart();
+        net.is_cut_off = true;
+        net.grow(60, false);
+        net.is_cut_off = false;
+        let joiner = net.handles().remove(TROUBLED);
+        if random.bool() {
+            net.call(joiner.start_from(net.tip.unwrap())).unwrap();
+            net.run_until(net.now + TURN * random.u32(..20));
+            net.call(joiner.fill_from(Slot(0))).unwrap();
+        }
+        net.name_root(net.tip.unwrap());
+        net.peak_bytes = Some(0);
+        let is_done = (0..400).any(|step| {
+            net.archive_step = TURN * random.u32(..800);
+            net.archive.shelf().fault = (step < 10 && random.bool()).then_some(ArchiveFault::Down);
+            net.run_until(net.now + TURN * random.u32(..1000));
+            let status = net.call(joiner.status()).unwrap();
+            status.root == net.tip && status.start.is_none()
+        });
+        assert!(is_done, "seed {seed}: {}", net.describe());
+        assert_eq!(net.call(joiner.stats()).unwrap().disk.failed_writes, 0, "seed {seed}");
+        assert!(net.peak_bytes < Some(LIMIT_BYTES), "seed {seed}: {:?}", net.peak_bytes);
     }
 }
 
@@ -295,6 +405,23 @@ fn lose_at_peers(net: &mut Net, gone: &[Slot]) {
     }
     net.processes = (0..NODES).map(|node| net.start(node)).collect();
     net.wait(5);
+}
+
+// Bug 1321.
+#[test]
+fn a_block_whose_object_is_put_back_is_no_longer_sought_from_peers() {
+    let mut net = Net::new(ScheduleKind::Clock);
+    net.grow(60, true);
+    net.is_cut_off = true;
+    let oldest = net.processes[TROUBLED].node.reader().chain(.., 1).unwrap()[0].block;
+    let is_sought = |net: &Net| net.processes[TROUBLED].node.protocol().is_mending(oldest);
+    let lost = net.archive.shelf().objects.pop_first();
+    assert!(matches!(read_slot(&mut net, oldest.slot), Err(Error::Damaged(_))));
+    net.wait(20);
+    assert!(is_sought(&net));
+    net.archive.shelf().objects.extend(lost);
+    net.wait(6);
+    assert!(!is_sought(&net));
 }
 
 // Bug 285.
@@ -629,6 +756,8 @@ struct Net {
     tip: Option<BlockRef>,
     /// How many of the troubled node's calls to set its root have failed for its disk, and of how many.
     root_calls: (usize, usize),
+    /// The most that its segments have taken since this was set.
+    peak_bytes: Option<u64>,
 }
 
 fn key(node: usize) -> SecretKey {
@@ -661,6 +790,7 @@ impl Net {
             slot: Slot(0),
             tip: None,
             root_calls: (0, 0),
+            peak_bytes: None,
         };
         net.processes = (0..NODES).map(|node| net.start(node)).collect();
         for handle in net.handles() {
@@ -708,6 +838,11 @@ impl Net {
 
     fn root_of(&self, node: usize) -> Option<BlockRef> {
         self.processes[node].node.protocol().root()
+    }
+
+    fn holds_tip(&self) -> bool {
+        let mut held = self.processes[TROUBLED].node.protocol().forks();
+        held.any(|(info, _)| Some(info.block) == self.tip)
     }
 
     fn describe(&self) -> String {
@@ -821,6 +956,7 @@ impl Net {
 
     /// Lets every thread of every node do what is due, in one turn's time.
     fn step(&mut self) {
+        self.peak_bytes = self.peak_bytes.map(|peak| peak.max(self.local_bytes() as u64));
         self.now = self.now + TURN;
         for node in 0..NODES {
             self.disks[node].machine().now = Some(self.origin + (self.now - BEGINNING));

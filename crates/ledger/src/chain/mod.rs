@@ -6,6 +6,7 @@ pub mod deadlines;
 pub mod finality;
 pub mod forks;
 pub mod lineage;
+pub mod orphans;
 mod pruning;
 pub mod records;
 pub mod trail;

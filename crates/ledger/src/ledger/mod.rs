@@ -29,6 +29,7 @@ use kestrel_shred::{BlockId, BlockInfo, BlockRef, Lane, PerLane, PublicKey, Slot
 use crate::chain::deadlines::Deadlines;
 use crate::chain::finality::Finality;
 use crate::chain::forks::{Forks, Trace};
+use crate::chain::orphans::Orphans;
 use crate::chain::records::Records;
 use crate::chain::write_queue::WriteQueue;
 use crate::equivocation::Equivocations;
@@ -70,6 +71,7 @@ pub struct Ledger {
     write_queue: WriteQueue,
     deadlines: Deadlines,
     forks: Forks,
+    orphans: Orphans,
     finality: Finality,
     records: Records,
     /// By how many held blocks the store is extending each chain backwards.
@@ -118,6 +120,7 @@ impl Ledger {
             write_queue: WriteQueue::default(),
             deadlines: Deadlines::new(&link.env, &recovered),
             forks: Forks::new(&recovered, link.env.lanes()),
+            orphans: Orphans::default(),
             finality: Finality::new(link.env.lanes()),
             records: Records::new(&recovered),
             extensions: PerLane::new(link.env.lanes(), |_| 0),

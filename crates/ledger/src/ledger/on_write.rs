@@ -20,7 +20,12 @@ impl Ledger {
     /// Stores a whole set, if there is room for it.
     pub(super) fn offer_set(&mut self, link: &mut Link, broadcast: &mut Broadcast, set: Set) {
         let (header, unrecorded) = (*set.header(), broadcast.unpermitted_bytes(link));
+        let named = self.finality[header.slot].latest_waiting();
         let is_taken = match self.is_bulk(link, broadcast, &header) {
+            _ if self.orphans.bars(&link.env, &self.forks, named, &header) => {
+                self.orphans.declined.insert(header.slot);
+                false
+            }
             true => self.write_queue.bulk.offer(&mut self.out, &self.forks, set),
             false => self.write_queue.offer(&link.env, &mut self.out, set, unrecorded),
         };
@@ -28,6 +33,12 @@ impl Ledger {
             link.out.count(Counter::UnstoredSets);
             broadcast.ingest.assembly.decline_set(header.slot, header.number, header.id());
         }
+    }
+
+    /// Bounds what the blocks that do not connect may take on the disk, or lifts that bound (D8).
+    pub fn limit_orphans(&mut self, link: &Link, broadcast: &mut Broadcast, bytes: Option<u64>) {
+        self.orphans.most_bytes = bytes;
+        broadcast.fetcher.schedule_round(link.env.now);
     }
 
     /// Stores the whole blocks of `slot` that have had to wait.
@@ -255,8 +266,10 @@ impl Ledger {
             Trace::Lacks(_) if self.forks[block.slot].awaited_start().is_none() => {
                 return broadcast.fetcher.schedule_round(link.env.now);
             }
-            // The way to a root is fetched forwards.
-            Trace::Connected if self.finality[block.slot].latest_waiting().is_none() => {}
+            // The way to a root is fetched forwards, and so is any gap while orphans have no room.
+            Trace::Connected
+                if self.finality[block.slot].latest_waiting().is_none()
+                    && !self.orphans.are_full(&self.forks) => {}
             Trace::Connected | Trace::Lacks(_) => broadcast.fetcher.schedule_round(link.env.now),
             Trace::Lost => {
                 self.finality[block.slot].refuse_lost(&mut self.out, &self.forks[block.slot])
@@ -272,6 +285,15 @@ impl Ledger {
         if self.forks.keeps(block) && self.wants.add(block, Reason::Damaged) {
             broadcast.forget_slots(|slot| slot == block.slot);
             broadcast.fetcher.schedule_round(now);
+        }
+    }
+
+    /// Stops fetching a damaged block, since the store has read all of it after all.
+    pub fn handle_sound(&mut self, link: &Link, broadcast: &mut Broadcast, block: BlockRef) {
+        if self.is_mending(block) {
+            self.wants.remove(block);
+            broadcast.forget_slots(|slot| slot == block.slot);
+            broadcast.fetcher.schedule_round(link.env.now);
         }
     }
 

@@ -138,7 +138,12 @@ impl Ledger {
             room,
             bulk_rule: &bulk_rule,
         };
-        let plan = planner.plan(&mut self.finality, &mut self.mending, &mut link.out.rng);
+        let plan = planner.plan(
+            &mut self.finality,
+            &mut self.mending,
+            &mut self.orphans,
+            &mut link.out.rng,
+        );
         broadcast.fetcher.replace(plan);
         let builders = self.wants.iter().filter_map(|(block, _)| {
             let child = self.forks[block.slot].first_child(block)?;

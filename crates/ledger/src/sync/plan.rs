@@ -13,13 +13,14 @@ use kestrel_broadcast::fetch::{
 use kestrel_broadcast::ingest::assembly::Assembly;
 use kestrel_link::io::env::Env;
 use kestrel_link::time::{Time, ms};
-use kestrel_shred::{BlockRef, Slot};
+use kestrel_shred::{BlockRef, Lane, Slot};
 
 use crate::chain::bulk_queue::{Age, BulkRule};
 use crate::chain::deadlines::Deadlines;
 use crate::chain::finality::Finality;
 use crate::chain::forks::{Forks, LaneForks};
 use crate::chain::lineage::Traced;
+use crate::chain::orphans::{Orphans, Walk, is_anchor};
 use crate::chain::trail::{Frontier, Trail};
 use crate::equivocation::Equivocations;
 use crate::sync::mending::{Mending, Progress, TURN};
@@ -62,17 +63,21 @@ impl Planner<'_> {
         self,
         finality: &mut Finality,
         mending: &mut Mending,
+        orphans: &mut Orphans,
         rng: &mut fastrand::Rng,
     ) -> Plan {
         let (mut wants, mut steps) = (Vec::new(), steps_per_round(self.env));
-        let mut to_root = self.ways_to_root(finality, &mut steps);
+        orphans.declined.retain(|&slot| self.assembly.sets(slot).next().is_some());
+        let (mut to_root, far_behind) = self.ways_to_root(finality, &mut steps);
         to_root.extend(self.probes(finality, &mut steps));
         let blocking = Vec::from_iter(
             finality.values().filter_map(|lane| Some(lane.trail.next_block()?.slot)),
         );
         let live = self.env.schedule().live_slots(self.env.now);
-        let places = live.into_iter().map(|slot| (slot, self.class_of_place(slot))).collect();
+        let places =
+            live.into_iter().map(|slot| (slot, self.class_of_place(orphans, slot))).collect();
         let Room::Live { bulk } = self.room else {
+            orphans.wanted = to_root.iter().map(|it| it.block.slot).collect();
             let renew_at = Some(self.env.now + SKIPPED_ROUND_DELAY);
             return Plan { wants: to_root, places, blocking, renew_at };
         };
@@ -82,8 +87,12 @@ impl Planner<'_> {
             refetched.partition(|block| Age::of(self.forks, block.slot) == Age::History);
         wants.extend(recent.into_iter().map(|block| self.refetch(block)));
         wants.extend(to_root);
-        for (block, trust, reason) in self.named().chain(self.unnamed(rng)) {
-            self.add_chain(&mut wants, &mut steps, block, trust, reason);
+        let barred = self.add_chains(&mut wants, &mut steps, orphans, rng);
+        for want in
+            wants.iter_mut().filter(|it| it.trust < Trust::Backed && it.class == Class::Bulk)
+        {
+            // Fetching a long gap from both ends would ask a peer for more than it can keep of its archive.
+            want.with_shreds &= !far_behind.contains(&self.env.lanes().lane_of(want.block.slot));
         }
         if bulk[Age::History as usize] {
             let watched = self.fetcher.search().watched(self.env.now);
@@ -95,7 +104,46 @@ impl Planner<'_> {
             let to_fill = self.wants.iter().filter(|it| it.1 == Reason::Fill);
             wants.extend(to_fill.map(|it| Want { headers_from: self.first_to_fill, ..last(it.0) }));
         }
+        let whole = wants.iter().enumerate().filter(|(at, _)| !barred.contains(at));
+        orphans.wanted = whole.map(|(_, want)| want.block.slot).collect();
+        barred.into_iter().for_each(|at| wants[at].with_shreds = false);
         Plan { wants, places, blocking, renew_at: None }
+    }
+
+    /// Wants the named and unnamed blocks with their ancestors. Returns the places in `wants` of those that would be
+    /// orphans for which there is no room.
+    fn add_chains(
+        &self,
+        wants: &mut Vec<Want>,
+        steps: &mut usize,
+        orphans: &mut Orphans,
+        rng: &mut fastrand::Rng,
+    ) -> BTreeSet<usize> {
+        let (now, are_full) = (self.env.now, orphans.are_full(self.forks));
+        let descent = orphans.descent(now, self.forks).filter(|_| are_full);
+        let descent = descent.map(|block| (block, Trust::Hearsay, Some(Reason::Ancestor)));
+        let ends = orphans.declined.iter().filter_map(|&it| self.assembly.sets(it).next_back());
+        let declined = ends.filter_map(|set| set.header.block()).filter(|&it| self.forks.lacks(it));
+        let declined = Vec::from_iter(declined.map(|block| (block, Trust::Hearsay, None)));
+        let unnamed = declined.into_iter().chain(descent).chain(self.unnamed(rng));
+        let is_proposed = |block| self.wants.lacking_of_proposals(self.forks).any(|it| it == block);
+        let mut barred = BTreeSet::new();
+        for (block, trust, reason) in self.named().chain(unnamed) {
+            let first = wants.len();
+            let walk = self.add_chain(wants, steps, block, trust, reason);
+            if are_full && !trust.is_named() && !is_proposed(block) {
+                orphans.note_walk(now, walk);
+                barred.extend((first..wants.len()).filter(|&at| !self.has_anchor(wants[at])));
+            }
+        }
+        wants.iter_mut().for_each(|it| it.is_overdue |= orphans.declined.contains(&it.block.slot));
+        barred
+    }
+
+    fn has_anchor(&self, Want { block, trust, .. }: Want) -> bool {
+        let (lane, named) = (&self.forks[block.slot], self.bulk_rule.named[block.slot]);
+        let outline = self.fetcher.outline(self.env, self.assembly, block, trust);
+        outline.is_some_and(|it| is_anchor(lane, named, it.parent))
     }
 
     /// The class of the sets of `slot`, and whether the store has room for them. A live slot stays in its class when
@@ -112,13 +160,16 @@ impl Planner<'_> {
 
     /// An equivocated slot is left out, since only the version that the chain needs is worth fetching, and that is
     /// wanted by id.
-    fn class_of_place(&self, slot: Slot) -> Option<Class> {
+    fn class_of_place(&self, orphans: &Orphans, slot: Slot) -> Option<Class> {
         let is_settled = self.deadlines.is_settled(slot) || self.forks.is_final(slot);
         if is_settled || self.equivocations.has(slot) || slot < self.forks[slot].first_slot() {
             return None;
         }
         let (class, has_room) = self.class(slot);
-        has_room.then_some(class)
+        let (named, mut sets) = (self.bulk_rule.named[slot], self.assembly.sets(slot));
+        let is_barred =
+            sets.next().is_some_and(|it| orphans.bars(self.env, self.forks, named, &it.header));
+        (has_room && !is_barred).then_some(class)
     }
 
     fn want(&self, block: BlockRef, trust: Trust, named_at: Time) -> Want {
@@ -191,19 +242,26 @@ impl Planner<'_> {
         }
     }
 
-    /// What each lane's trail needs next. The lanes take turns, so that none can hold up another.
-    fn ways_to_root(&self, finality: &mut Finality, steps: &mut usize) -> Vec<Want> {
+    /// What each lane's trail needs next. The lanes take turns, so that none can hold up another. Also returns the lanes
+    /// whose trails fill their windows.
+    fn ways_to_root(&self, finality: &mut Finality, steps: &mut usize) -> (Vec<Want>, Vec<Lane>) {
         let lanes = finality.values_mut().zip(self.forks.values());
         let frontiers = Vec::from_iter(lanes.map(|(lane, forks)| {
             lane.aim_trail(self.env.now, forks);
             self.trace(forks, &mut lane.trail, steps)
         }));
         let shares = frontiers.iter().filter(|it| !it.to_fetch.is_empty()).count().max(1);
+        let fills_window = |frontier: &Frontier| {
+            let mut window = Window::new(self.env, shares);
+            !frontier.to_fetch.iter().all(|&(.., bytes)| window.has_room_after(bytes))
+        };
+        let far_behind = self.env.lanes().iter().zip(&frontiers).filter(|it| fills_window(it.1));
+        let far_behind = far_behind.map(|(lane, _)| lane).collect();
         let next = finality.next_block();
         let ways = frontiers.into_iter().map(|it| self.way_to_root(it, shares, next));
         let mut wants = Vec::from_iter(ways.flat_map(|way| way.into_iter().enumerate()));
         wants.sort_by_key(|(turn, want)| (*turn, want.block));
-        wants.into_iter().map(|(_, want)| want).collect()
+        (wants.into_iter().map(|(_, want)| want).collect(), far_behind)
     }
 
     /// Wants the headers of the roots that are being probed, and puts on the trail a root whose headers have come.
@@ -289,22 +347,23 @@ impl Planner<'_> {
         mut block: BlockRef,
         mut trust: Trust,
         reason: Option<Reason>,
-    ) {
-        let named_at = self.wants.named_at(block);
+    ) -> Walk {
+        let (from, named_at) = (block, self.wants.named_at(block));
         let headers_from = reason.map_or(block.slot, |_| self.oldest_lacking_slot(block));
         let (mut is_last_in_line, mut sets) = (false, 0);
         while sets < steps_per_walk(self.env) && self.is_worth_fetching(block.slot, trust) {
             wants.push(Want { is_last_in_line, headers_from, ..self.want(block, trust, named_at) });
             let Some(outline) = reason.and_then(|_| self.outline(steps, block, trust)) else {
-                return;
+                break;
             };
             let is_new = |&it: &BlockRef| self.forks.lacks(it) && self.wants.reason(it) < reason;
-            let Some(parent) = outline.parent.filter(is_new) else { return };
+            let Some(parent) = outline.parent.filter(is_new) else { break };
             (block, sets) = (parent, sets + outline.sets);
             if !trust.is_named() {
                 (trust, is_last_in_line) = (Trust::Hearsay, is_last_in_line || outline.is_hopeless);
             }
         }
+        Walk { from, reached: block, is_cut_short: sets >= steps_per_walk(self.env) }
     }
 
     /// A block of a slot that consensus has not reached could stay on disk for ever. The parent of a held block

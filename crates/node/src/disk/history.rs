@@ -13,10 +13,10 @@ use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
 use kestrel_protocol::Cluster;
-use kestrel_store::{Archiver, DiskSpace, Error, Reader, Store};
+use kestrel_store::{Archiver, DiskSpace, Error, Reader, Rechecker, Store};
 
 use crate::config::History;
-use crate::disk::reporter::Reporter;
+use crate::disk::reporter::{DiskResult, Reporter};
 use crate::stats::HistoryStats;
 
 /// How often the space is measured, and how long the archiver rests when it has nothing to move.
@@ -33,6 +33,13 @@ const REMINDER: Duration = Duration::from_secs(600);
 /// The archiver keeps room for this many of the largest blocks. One is for the next new block, and a node
 /// catches up within the others while earlier ones move.
 const HEADROOM_BLOCKS: u64 = 4;
+
+/// Blocks that do not connect get `1 / ORPHAN_SHARE` of the limit while the archive fails, or has kept the archiver
+/// waiting for `HUNG_AFTER`. They get no less than `LEAST_ORPHANS` of the largest blocks take, since a node that returns
+/// repairs the slots that are still live, and takes new ones, while the rest of its gap waits for room.
+const ORPHAN_SHARE: u64 = 2;
+const LEAST_ORPHANS: u64 = 20;
+const HUNG_AFTER: Duration = Duration::from_secs(30);
 
 /// The disk counts as filling once less than `1 / LOW_SHARE` of its bytes or of its inodes is free, or
 /// if either will run out within `NOTICE`.
@@ -79,7 +86,9 @@ impl HistoryThreads {
         let mut watch = Watch::new(folder, reader, gauge);
         let stats = watch.stats.clone();
         watch.measure_disk();
-        thread::Builder::new().name("kestrel-space".into()).spawn(move || watch.run(&stopped))?;
+        let reporter = reporter();
+        let work = move || watch.run(&stopped, &reporter);
+        thread::Builder::new().name("kestrel-space".into()).spawn(work)?;
         Ok(Self { stats, wake_archiver, _stop: stop })
     }
 
@@ -109,9 +118,28 @@ struct Gauge {
     archiver: Archiver,
     largest_block: LargestBlock,
     stats: Arc<Mutex<HistoryStats>>,
+    /// When the archiver's latest step ended, unless the packet thread has been told of an outage.
+    worked_at: Mutex<Option<Instant>>,
 }
 
 impl Gauge {
+    /// Changes [`Self::worked_at`], and tells the packet thread if an outage has thereby begun or ended.
+    fn note_work(
+        &self,
+        reporter: &Reporter,
+        change: impl FnOnce(Option<Instant>) -> Option<Instant>,
+    ) {
+        let mut worked_at = self.worked_at.lock().expect("no report panics");
+        let was_down = worked_at.is_none();
+        *worked_at = change(*worked_at);
+        if worked_at.is_none() != was_down {
+            let limit = update(&self.stats, |_| ()).limit_bytes.filter(|_| !was_down);
+            let least = LEAST_ORPHANS * self.largest_block.0.load(Relaxed);
+            let room = limit.map(|it| least.max(it / ORPHAN_SHARE));
+            reporter.report(DiskResult::RoomForOrphans(room));
+        }
+    }
+
     fn measure(&self) -> HistoryStats {
         let measured = self.archiver.local_bytes().ok();
         update(&self.stats, |stats| {
@@ -139,6 +167,7 @@ impl LargestBlock {
 pub(crate) struct Mover {
     gauge: Arc<Gauge>,
     reader: Reader,
+    rechecker: Rechecker,
     pause: Duration,
     /// How much longer it may rest before it checks the archive.
     until_check: Duration,
@@ -150,9 +179,11 @@ impl Mover {
         let archiver = store.archive_to(history.archive, history.local_limit_bytes);
         let limit_bytes = Some(history.local_limit_bytes);
         let stats = Arc::new(Mutex::new(HistoryStats { limit_bytes, ..HistoryStats::default() }));
-        let gauge = Arc::new(Gauge { archiver, largest_block, stats });
+        let worked_at = Mutex::new(Some(Instant::now()));
+        let gauge = Arc::new(Gauge { archiver, largest_block, stats, worked_at });
         let (pause, until_check, failing) = Default::default();
-        Self { gauge, reader: store.reader(), pause, until_check, failing }
+        let rechecker = Rechecker::new(store.reader().with_archive());
+        Self { gauge, reader: store.reader(), rechecker, pause, until_check, failing }
     }
 
     /// Moves a few segments if any need to go, and returns how long to rest.
@@ -161,6 +192,7 @@ impl Mover {
             .archiver
             .set_headroom(HEADROOM_BLOCKS * self.gauge.largest_block.0.load(Relaxed));
         let step = self.move_or_check();
+        self.gauge.note_work(reporter, |_| step.is_ok().then(Instant::now));
         self.gauge.measure();
         reporter.report_damage(&self.reader);
         update(&self.gauge.stats, |stats| {
@@ -173,7 +205,10 @@ impl Mover {
         let is_due = self.failing.is_due(step.is_err());
         self.pause = match step {
             Ok(true) => Duration::ZERO,
-            Ok(false) => PERIOD,
+            Ok(false) => {
+                reporter.recheck(&mut self.rechecker);
+                PERIOD
+            }
             Err(error) => {
                 if is_due {
                     tracing::warn!(%error, "cannot move old blocks to the archive; keeping them");
@@ -184,15 +219,16 @@ impl Mover {
         self.pause
     }
 
-    /// The check shows a wrong archive at once, and not only when the node reaches its limit.
+    /// The check shows a wrong archive at once, and not only when the node reaches its limit. A step that has
+    /// changed something does not stand in for it, since a seal or a checkpoint never calls the archive.
     fn move_or_check(&mut self) -> Result<bool, Error> {
         let until_check = std::mem::take(&mut self.until_check).saturating_sub(self.pause);
-        let has_moved = self.gauge.archiver.step()?;
-        if !has_moved && until_check.is_zero() {
+        let has_changed = self.gauge.archiver.step()?;
+        if until_check.is_zero() {
             self.gauge.archiver.check()?;
         }
-        self.until_check = if has_moved || until_check.is_zero() { CHECK_GAP } else { until_check };
-        Ok(has_moved)
+        self.until_check = if until_check.is_zero() { CHECK_GAP } else { until_check };
+        Ok(has_changed)
     }
 }
 
@@ -221,12 +257,19 @@ impl Watch {
         Self { folder, reader, gauge, stats, byte_trend, inode_trend, filling, over_limit }
     }
 
-    fn run(mut self, stopped: &Receiver<()>) {
+    fn run(mut self, stopped: &Receiver<()>, reporter: &Reporter) {
         let period = if self.gauge.is_some() { PERIOD } else { PERIOD_WITHOUT_ARCHIVE };
         self.measure_blocks();
         while rest(stopped, period) {
             self.measure_disk();
             self.measure_blocks();
+            self.look_for_hang(Instant::now(), reporter);
+        }
+    }
+
+    fn look_for_hang(&self, now: Instant, reporter: &Reporter) {
+        if let Some(gauge) = &self.gauge {
+            gauge.note_work(reporter, |at| at.filter(|&at| now < at + HUNG_AFTER));
         }
     }
 
@@ -381,6 +424,39 @@ mod tests {
         let gauge = Some(mover.gauge.clone());
         let watch = Watch::new("/".into(), store.reader(), gauge);
         (store, mover, watch, Reporter(Arc::new(drop)))
+    }
+
+    // Bug 1411.
+    #[test]
+    fn a_checkpoint_that_the_archiver_writes_does_not_end_the_fault_of_its_archive() {
+        let (mut store, archive) = (store_of_small_blocks(20), FrailArchive::new(1));
+        archive.shelf().fault = Some(kestrel_testkit::ArchiveFault::Down);
+        let history = History { archive: Arc::new(archive), local_limit_bytes: 2_000_000 };
+        let mut mover = Mover::new(&mut store, history, LargestBlock(Arc::new(1000.into())));
+        // This seals the segment, and leaves its checkpoint to the archiver.
+        drop(store.keeper());
+        store.apply(&[Write::Trial(0)]);
+        mover.step(&Reporter(Arc::new(drop)));
+        assert!(mover.gauge.measure().archive_fault);
+    }
+
+    // Bug 734.
+    #[test]
+    fn orphans_are_bounded_for_as_long_as_the_archive_hangs() {
+        let (_store, mut mover, watch, _) = below_the_limit();
+        let (reports, reported) = crossbeam_channel::unbounded();
+        let reporter = Reporter(Arc::new(move |result| {
+            if let DiskResult::RoomForOrphans(bytes) = result {
+                reports.send(bytes).unwrap();
+            }
+        }));
+        let began = Instant::now();
+        mover.step(&reporter);
+        watch.look_for_hang(began, &reporter);
+        assert!(reported.is_empty());
+        (0..2).for_each(|_| watch.look_for_hang(Instant::now() + HUNG_AFTER, &reporter));
+        (0..2).for_each(|_| _ = mover.step(&reporter));
+        assert_eq!(Vec::from_iter(reported.try_iter()), [Some(TERABYTE / 4), None]);
     }
 
     #[test]

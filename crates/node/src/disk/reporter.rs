@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use kestrel_protocol::{Answer, Write};
 use kestrel_shred::{BlockRef, PublicKey, Slot};
-use kestrel_store::Reader;
+use kestrel_store::{Reader, Rechecker};
 
 /// What a disk thread reports to the packet thread.
 pub(crate) enum DiskResult {
@@ -17,8 +17,12 @@ pub(crate) enum DiskResult {
     Scrubbed { bytes: u64 },
     /// A read has found a block damaged.
     Damaged(BlockRef),
+    /// Such a block has been read whole after all.
+    Sound(BlockRef),
     /// A read has found the proof of this slot and signer damaged.
     DamagedProof(Slot, PublicKey),
+    /// What the blocks that do not connect may take from now on; `None` while the archive makes room.
+    RoomForOrphans(Option<u64>),
     /// A thread has ended, perhaps by a panic. The node cannot go on without it.
     ThreadEnded,
 }
@@ -29,6 +33,12 @@ pub(crate) struct Reporter(pub(crate) Arc<dyn Fn(DiskResult) + Send + Sync>);
 impl Reporter {
     pub(super) fn report(&self, result: DiskResult) {
         (self.0)(result);
+    }
+
+    pub(super) fn recheck(&self, rechecker: &mut Rechecker) {
+        if let Some(block) = rechecker.step() {
+            self.report(DiskResult::Sound(block));
+        }
     }
 
     pub(super) fn report_damage(&self, reader: &Reader) {

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use crossbeam_channel::{Receiver, Sender};
 use kestrel_protocol::{Compute, Precedence, Query, ValidatorIndex, Write};
 use kestrel_shred::{SetId, Slot};
-use kestrel_store::{Download, Plan, Presence, Reader, Scrubber, Store};
+use kestrel_store::{Download, Plan, Presence, Reader, Rechecker, Scrubber, Store};
 
 use crate::disk::reporter::{DiskResult, Reporter};
 
@@ -162,6 +162,7 @@ pub(crate) fn read(reader: &Reader, read: impl FnOnce(&Reader), reporter: &Repor
 pub(crate) struct Scrub {
     reader: Reader,
     scrubber: Scrubber,
+    rechecker: Rechecker,
     bytes_per_second: u64,
     /// The least pause after the present round.
     pause: Duration,
@@ -171,6 +172,7 @@ impl Scrub {
     pub(crate) fn new(reader: Reader, bytes_per_second: u64) -> Self {
         Self {
             scrubber: Scrubber::new(reader.clone()),
+            rechecker: Rechecker::new(reader.clone()),
             reader,
             bytes_per_second,
             pause: SCRUB_PAUSE,
@@ -179,6 +181,7 @@ impl Scrub {
 
     /// Checks a few blocks, and returns how long to wait before the next. The pace must not be 0.
     pub(crate) fn step(&mut self, reporter: &Reporter, now: impl Fn() -> Instant) -> Duration {
+        reporter.recheck(&mut self.rechecker);
         let (mut bytes, mut counted, started) = (0, 0, now());
         while counted < SCRUB_STEP_BYTES.min(self.bytes_per_second) {
             let read = self.scrubber.step();

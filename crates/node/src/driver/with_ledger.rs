@@ -146,8 +146,12 @@ impl<H: Host> Core<H> {
                 self.stats.disk.damaged_blocks += 1;
                 self.protocol.ledger().handle_damage(self.now, block);
             }
+            DiskResult::Sound(block) => self.protocol.ledger().handle_sound(self.now, block),
             DiskResult::DamagedProof(slot, signer) => {
                 self.protocol.ledger().handle_damaged_proof(self.now, slot, signer)
+            }
+            DiskResult::RoomForOrphans(bytes) => {
+                self.protocol.ledger().limit_orphans(self.now, bytes)
             }
             DiskResult::ThreadEnded => self.running = false,
         }

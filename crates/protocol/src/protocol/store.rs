@@ -35,6 +35,13 @@ impl Protocol {
         self.take_outputs();
     }
 
+    /// Says how many bytes the store has for blocks that do not connect, while it cannot make room. Beyond those, such a
+    /// block is stored only if the client asks for it (D8). `None` lifts the bound.
+    pub fn limit_orphans(&mut self, now: Time, bytes: Option<u64>) {
+        self.advance_to(now);
+        self.ledger.limit_orphans(&self.link, &mut self.broadcast, bytes);
+    }
+
     /// Handles the result of an [`Action::Write`](crate::Action::Write).
     pub fn handle_write_result(
         &mut self,
@@ -59,6 +66,13 @@ impl Protocol {
     pub fn handle_damage(&mut self, now: Time, block: BlockRef) {
         self.advance_to(now);
         self.ledger.handle_damage(&self.link, &mut self.broadcast, block);
+        self.take_outputs();
+    }
+
+    /// Stops fetching a block that was [found damaged](Self::handle_damage), since the store has read all of it after all.
+    pub fn handle_sound(&mut self, now: Time, block: BlockRef) {
+        self.advance_to(now);
+        self.ledger.handle_sound(&self.link, &mut self.broadcast, block);
         self.take_outputs();
     }
 

@@ -188,6 +188,13 @@ impl Downloads {
         Some(Some(Reservation { _content: entry.content.clone() }))
     }
 
+    /// Has a part keep its place as if it had just come, since a query that needs it waits for another.
+    pub fn renew(&self, now: Instant, part: &Part) {
+        for entry in self.fresh(now).iter_mut().filter(|entry| entry.part == *part) {
+            (entry.since, entry.used, entry.read_at) = (now, 0, None);
+        }
+    }
+
     /// Frees what has expired, which otherwise only the next read would do.
     pub fn sweep(&self, now: Instant) {
         drop(self.fresh(now));

@@ -91,14 +91,16 @@ impl Visit<'_> {
         Ok(found)
     }
 
-    /// As much of `range` as an object has. An absent one has nothing, but only in the archive of `note`.
+    /// As much of `range` as an object has. It counts as absent or short only in the archive of `note`.
     pub fn read(&self, note: Note, id: ObjectId, range: Range<u64>) -> Result<Bytes> {
         let name = id.name(&self.link.prefix);
-        if let Some(bytes) = self.get(&name, range.clone())? {
+        if let Some(bytes) = self.get(&name, range.clone())?
+            && bytes.len() as u64 == range.end - range.start
+        {
             self.link.counts.lock().reads += 1;
             return Ok(bytes);
         }
-        // A bucket that is away seems empty, and may be back by the time of the check.
+        // A bucket that is away seems empty, or to hold a proxy's page. It may be back by the time of the check.
         self.check(note)?;
         Ok(self.get(&name, range)?.unwrap_or_default())
     }
@@ -113,8 +115,8 @@ impl Visit<'_> {
     ) -> Result<Bytes> {
         let (name, len) = (id.name(&self.link.prefix), range.end - range.start);
         match self.unless_bad_sector(|| self.archive.get(&name, range.clone()))? {
-            Some(Some(bytes)) => Ok(bytes),
-            Some(None) => self.read(note, id, range),
+            Some(Some(bytes)) if bytes.len() as u64 == len => Ok(bytes),
+            Some(_) => self.read(note, id, range),
             None if len <= SECTOR as u64 => Ok(vec![0; len as usize].into()),
             None => {
                 let middle = range.start + (len / 2).next_multiple_of(SECTOR as u64);

@@ -105,8 +105,14 @@ impl Planner {
     fn need(&mut self, slot: Slot, is_wanted: impl Fn(&StoredSet) -> bool) -> Result<bool> {
         let links = self.reader.links_at(slot)?;
         for &link in &links {
-            for part in self.parts(link, &is_wanted)? {
+            let parts = self.parts(link, &is_wanted)?;
+            for part in parts.iter().cloned() {
                 self.plan.presence = self.want(part, self.most_bytes).max(self.plan.presence);
+            }
+            // A part must not wait for one that has no place, or such parts could hold all the places for ever.
+            if self.plan.presence == Presence::Coming {
+                let now = self.reader.shared.folder.disk.now();
+                parts.iter().for_each(|part| self.tiers.link.downloads.renew(now, part));
             }
         }
         let before = self.reader.shared.state.lock().archived.before;

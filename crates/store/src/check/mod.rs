@@ -1,5 +1,6 @@
 //! Looking for damage before anybody needs what it has hit.
 
 pub mod copies;
+pub mod recheck;
 pub mod scrub;
 pub mod verify;

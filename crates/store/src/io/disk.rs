@@ -83,4 +83,8 @@ pub trait DiskFile: Send {
     /// Makes the contents durable. If this fails, the unsynced writes may be lost even if a later
     /// sync succeeds.
     fn sync(&self) -> io::Result<()>;
+    /// Whether reads bypass every cache that could still show what a failed sync has lost.
+    fn is_uncached(&self) -> bool {
+        false
+    }
 }

@@ -92,6 +92,10 @@ impl DiskFile for OsFile {
         Err(io::ErrorKind::Unsupported.into())
     }
 
+    fn is_uncached(&self) -> bool {
+        !self.cached
+    }
+
     fn allocated(&self) -> io::Result<u64> {
         Ok(self.file.metadata()?.blocks() * 512)
     }

@@ -133,13 +133,19 @@ impl Reader {
         match read {
             Ok(Some(part)) => return Ok(part),
             Ok(None) => {}
-            Err(error @ Error::Io { .. }) => self.shared.folder.check_drive().or(Err(error))?,
+            // A leftover that cannot be opened has a copy in the archive.
+            Err(error) if error.is_refusal() && self.is_out_of_reach(at) => {}
+            Err(error @ Error::Io { .. }) if !error.is_refusal() => {
+                self.shared.folder.check_drive().or(Err(error))?
+            }
             Err(error) => return Err(error),
         }
         Err(if self.link(block)?.is_none() {
             Error::NotHeld(block)
         } else if self.is_out_of_reach(at) {
             Error::Archived(block)
+        } else if !self.reports_damage {
+            Error::Damaged(block)
         } else {
             if let Some(archive) = self.shared.archive.get().filter(|_| self.has_moved(at)) {
                 archive.counts.lock().damaged += 1;

@@ -23,7 +23,7 @@ use crate::io::disk::Disk;
 use crate::io::os_disk::OsDisk;
 use crate::read::lookup::Want;
 use crate::read::replay::Replayed;
-use crate::read::shared::Shared;
+use crate::read::shared::{MAX_DAMAGED, Shared};
 
 /// The blocks that a walk of the rooted chain reads at a time.
 const WALK_BLOCKS: usize = 1024;
@@ -55,12 +55,14 @@ impl Segments for Folder {}
 pub struct Reader {
     pub(crate) shared: Arc<Shared>,
     pub(crate) source: Arc<dyn Segments>,
+    /// Whether the damaged blocks that it finds go to [`take_damaged`](Self::take_damaged).
+    pub(crate) reports_damage: bool,
 }
 
 impl Reader {
     /// A reader of the segments that are in the folder.
     pub(crate) fn new(shared: Arc<Shared>) -> Self {
-        Self { source: Arc::new(shared.folder.clone()), shared }
+        Self { source: Arc::new(shared.folder.clone()), shared, reports_damage: true }
     }
 
     /// Opens a folder without locking or changing it. If a node is running in the folder, this reader
@@ -290,7 +292,10 @@ impl Reader {
     /// Takes the blocks that any reader has found damaged since the last call, so that the protocol
     /// can fetch them again. This never waits for the disk.
     pub fn take_damaged(&self) -> Vec<BlockRef> {
-        self.shared.damaged.take()
+        let (damaged, mut suspects) = (self.shared.damaged.take(), self.shared.suspects.lock());
+        let room = MAX_DAMAGED - suspects.len();
+        suspects.extend(damaged.iter().take(room));
+        damaged
     }
 
     /// The same for the slots and signers whose proofs have been found damaged.

@@ -17,7 +17,7 @@ use crate::read::recent_sets::RecentSets;
 use crate::state::State;
 
 /// The most reports of each kind of damage that wait to be taken. Later reads find the rest again.
-const MAX_DAMAGED: usize = 4096;
+pub const MAX_DAMAGED: usize = 4096;
 
 type Manifests = Cache<(Position, BlockRef), Arc<Manifest>>;
 type RunPages = Cache<(u64, u32), Arc<[Entry]>>;
@@ -39,6 +39,8 @@ pub struct Shared {
     /// The segments that have had pages freed since the archiver last measured them.
     pub punched: Mutex<BTreeSet<u32>>,
     pub damaged: Reports<BlockRef>,
+    /// The blocks that have been taken from those reports, and are not known to be sound again; at most [`MAX_DAMAGED`].
+    pub suspects: Mutex<BTreeSet<BlockRef>>,
     pub damaged_proofs: Reports<(Slot, PublicKey)>,
 }
 
@@ -63,6 +65,7 @@ impl Shared {
             archive: OnceLock::new(),
             punched: Mutex::default(),
             damaged: Reports(Mutex::default()),
+            suspects: Mutex::default(),
             damaged_proofs: Reports(Mutex::default()),
         })
     }

@@ -94,6 +94,18 @@ pub fn save_tail(folder: &Folder, tail: &[Frame]) -> Result<()> {
     Ok(())
 }
 
+/// Whether the tail is on a read-only mount, and is durable as it has been read. It is if no cache lay between, and the
+/// first sync succeeds.
+pub fn is_read_only_and_durable(folder: &Folder, tail: &[Frame]) -> bool {
+    tail.chunk_by(|a, b| a.at.segment == b.at.segment).all(|frames| {
+        let name = Name::Segment(frames[0].at.segment);
+        let opened = folder.disk.open(&folder.path_of(name), Access::Update);
+        let sync = |file: &dyn DiskFile| file.sync().map(|()| file.is_uncached());
+        opened.is_err_and(|error| error.kind() == ErrorKind::ReadOnlyFilesystem)
+            && folder.with(name, Access::Read, sync).unwrap_or(false)
+    })
+}
+
 fn rewrite_both(
     file: &dyn DiskFile,
     copies: [u64; 2],

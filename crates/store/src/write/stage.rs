@@ -245,6 +245,7 @@ impl Writer {
         }
         // Reading the old copy has reported it again.
         self.reader.shared.damaged.withdraw(&block);
+        self.reader.shared.suspects.lock().remove(&block);
         if on_disk.is_some_and(|old| old.sets == sets) {
             self.log.discard(block.slot, |id| ids.contains(&id));
             return self.log.make_room(self.rank_of(block), 0, 0);

@@ -87,7 +87,9 @@ impl Store {
 
         // Each try writes the whole tail again, so it proves what a second sync alone would not.
         let save_tail = || opening::save_tail(&folder, &tail);
-        save_tail().or_else(|_| save_tail()).or_else(|_| save_tail())?;
+        if !opening::is_read_only_and_durable(&folder, &tail) {
+            save_tail().or_else(|_| save_tail()).or_else(|_| save_tail())?;
+        }
         // A crash is when sectors go bad. Reading reports the damage, even if there is no scrub.
         for record in tail.iter().flat_map(|frame| &frame.records) {
             if let Record::Block(manifest) = record {

@@ -79,6 +79,38 @@ fn a_start_does_not_fill_the_holes_in_the_tail() {
     assert!(images.iter().all(|it| it.written_bytes_under(segment) <= before));
 }
 
+// Bug 723.
+#[test]
+fn a_read_only_mount_opens_after_a_crash_if_it_has_no_cache_and_syncs() {
+    let Frail { disk, mut store, .. } = Frail::new();
+    drop(store.keeper());
+    let killed = steps_of(&disk, || apply(&mut store, &Block::new(0, None, SET).writes())).pop();
+    for (is_uncached, failing, opens) in [(true, 0, true), (false, 0, false), (true, 1, false)] {
+        let disk = FrailDisk::new(killed.clone().unwrap());
+        let mut machine = disk.machine();
+        (machine.is_read_only, machine.is_uncached, machine.failing) =
+            (true, is_uncached, 0..failing);
+        drop(machine);
+        let recovered = try_open(&disk).ok().map(|(_, recovered)| recovered);
+        let cut = Frail::open(disk.machine().image.after_power_cut(0));
+        assert_eq!(recovered, opens.then_some(cut.recovered));
+    }
+}
+
+// Bug 1348.
+#[test]
+fn a_segment_that_may_not_be_opened_is_not_taken_for_damaged() {
+    let (mut frail, blocks) = (Frail::new(), chain(0..1, None, SET));
+    store_rooted(&mut frail.store, &blocks);
+    // Only the store that has written the block has its manifest in memory.
+    for frail in [Frail::open(frail.image()), frail] {
+        frail.disk.machine().forbidden = Some("/data/segments".into());
+        let reader = frail.store.reader();
+        assert!(matches!(reader.read_block(blocks[0].info.block), Err(Error::Io { .. })));
+        assert!(reader.take_damaged().is_empty());
+    }
+}
+
 // Bug 343.
 #[test]
 fn a_store_opens_on_a_full_disk_after_a_power_cut_at_any_step() {

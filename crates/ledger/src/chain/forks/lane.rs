@@ -191,6 +191,11 @@ impl LaneForks {
         self.blocks.range(..).map(|info| (info, self.blocks.connected().contains(&info.block)))
     }
 
+    /// What the blocks that are not connected take on the disk.
+    pub fn orphan_bytes(&self) -> u64 {
+        self.blocks.orphan_bytes()
+    }
+
     /// The remembered blocks of the rooted chain from `slot` on.
     pub fn rooted_from(&self, slot: Slot) -> impl Iterator<Item = BlockInfo> {
         self.rooted.range(self.rooted.partition_point(|it| it.block.slot < slot)..).copied()

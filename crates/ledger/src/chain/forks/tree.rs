@@ -12,6 +12,9 @@ use kestrel_shred::{BlockInfo, BlockRef, Slot};
 
 use crate::chain::forks::first_of;
 
+/// About what a block takes on the disk beyond its bytes.
+const OVERHEAD_BYTES: u64 = 8 << 10;
+
 struct Entry {
     info: BlockInfo,
     /// An ancestor to which held blocks lead. At first it is the parent.
@@ -26,6 +29,8 @@ pub(super) struct Tree {
     /// Each block's parent, which need not be held, and the block.
     links: BTreeSet<(Option<BlockRef>, BlockRef)>,
     connected: BTreeSet<BlockRef>,
+    /// What the other blocks take on the disk.
+    orphan_bytes: u64,
 }
 
 impl Tree {
@@ -50,6 +55,10 @@ impl Tree {
 
     pub(super) fn connected(&self) -> &BTreeSet<BlockRef> {
         &self.connected
+    }
+
+    pub(super) fn orphan_bytes(&self) -> u64 {
+        self.orphan_bytes
     }
 
     /// Each parent with each of its children, in the order of the parents.
@@ -97,12 +106,15 @@ impl Tree {
     pub(super) fn insert(&mut self, info: BlockInfo) {
         self.blocks.insert(info.block, Entry { info, shortcut: Cell::new(info.parent) });
         self.links.insert((info.parent, info.block));
+        self.orphan_bytes += disk_bytes(info);
     }
 
     /// Connects these blocks and their descendants. Returns those that were not connected before, in slot order.
     pub(super) fn connect(&mut self, blocks: BTreeSet<BlockRef>) -> Vec<BlockRef> {
         let mut blocks = self.with_descendants(blocks);
         blocks.retain(|&block| self.connected.insert(block));
+        let infos = blocks.iter().filter_map(|&block| self.get(block));
+        self.orphan_bytes -= infos.map(disk_bytes).sum::<u64>();
         blocks
     }
 
@@ -110,7 +122,13 @@ impl Tree {
     pub(super) fn remove(&mut self, block: BlockRef) -> Option<BlockInfo> {
         let info = self.blocks.remove(&block)?.info;
         self.links.remove(&(info.parent, block));
-        self.connected.remove(&block);
+        if !self.connected.remove(&block) {
+            self.orphan_bytes -= disk_bytes(info);
+        }
         Some(info)
     }
+}
+
+fn disk_bytes(info: BlockInfo) -> u64 {
+    u64::from(info.len) + OVERHEAD_BYTES
 }

@@ -2,7 +2,7 @@
 
 use crc_fast::CrcAlgorithm;
 use kestrel_protocol::{StoreReader, ValidatorIndex};
-use kestrel_store::{Error, Plan, Presence};
+use kestrel_store::{Error, Plan, Presence, Rechecker};
 use kestrel_testkit::{ArchiveFault, FrailArchive, flipped};
 
 use super::{Rig, history};
@@ -68,6 +68,32 @@ fn an_archive_that_is_down_or_whose_drive_reads_nothing_is_not_taken_for_damage(
     rig.archive.shelf().bad_sectors.extend(bad_sectors);
     assert!(matches!(rig.read(&blocks[0]), Err(Error::Archive(_))));
     assert!(rig.reader.take_damaged().is_empty());
+}
+
+// Bug 1320.
+#[test]
+fn an_archive_that_answers_everything_with_one_short_page_is_not_taken_for_damage() {
+    let blocks = history();
+    let rig = Rig::having_moved(&blocks);
+    rig.archive.shelf().objects.values_mut().for_each(|it| *it = "<p>Back soon</p>".into());
+    assert!(matches!(rig.read(&blocks[0]), Err(Error::WrongArchive(_))));
+    assert!(rig.reader.take_damaged().is_empty());
+}
+
+// Bug 1321.
+#[test]
+fn a_lost_block_is_read_again_seldom_and_quietly_until_its_object_is_back() {
+    let blocks = history();
+    let (rig, block) = (Rig::having_moved(&blocks), blocks[0].info.block);
+    let (mut rechecker, name) =
+        (Rechecker::new(rig.reader.with_archive()), rig.objects().remove(0));
+    let lost = rig.archive.shelf().objects.remove_entry(&name);
+    assert!(rig.read(&blocks[0]).is_err() && rig.reader.take_damaged() == [block]);
+    assert!(rechecker.step().is_none() && rig.reader.take_damaged().is_empty());
+    rig.archive.shelf().objects.extend(lost);
+    assert_eq!(rechecker.step(), None);
+    rig.wait(5);
+    assert_eq!([rechecker.step(), rechecker.step()], [Some(block), None]);
 }
 
 const PEER: ValidatorIndex = ValidatorIndex(0);
@@ -144,5 +170,27 @@ fn a_download_that_takes_long_is_planned_once_and_is_there_when_the_peer_asks_ag
         queued.into_iter().for_each(|download| rig.reader.download(download));
         rig.wait(2);
     }
+    assert_eq!(plan().presence, Presence::Here);
+}
+
+// Bug 1034.
+#[test]
+fn a_chunk_stays_while_a_set_that_lies_across_it_waits_for_the_next() {
+    let blocks = chain(0..60, None, 3 * SET + 5);
+    let mut rig = Rig::on(Frail::new(), &FrailArchive::new(1), 64 << 20);
+    rig.root(&blocks);
+    let places = |block: &Block| rig.reader.locate(block.info.block).unwrap();
+    let mut sets = blocks.iter().flat_map(|block| block.sets.iter().zip(places(block)));
+    let header = sets.find(|(_, (_, at))| at.start >> 20 < (at.end - 1) >> 20).unwrap().0.header();
+    rig.archiver.set_disk_space(1 << 30, kestrel_store::DiskSpace::Short);
+    rig.settle();
+    let plan = || rig.reader.plan_for_set(header.slot, Some(header.id()), PEER, 1.0);
+    let mut downloads = plan().downloads;
+    rig.reader.download(downloads.remove(0));
+    for _ in 0..5 {
+        rig.wait(2);
+        assert!(plan().downloads.is_empty());
+    }
+    rig.reader.download(downloads.remove(0));
     assert_eq!(plan().presence, Presence::Here);
 }
