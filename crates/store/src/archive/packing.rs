@@ -46,7 +46,8 @@ pub fn pack<'a>(
     let size = shared.folder.with(Name::Segment(segment), Access::Read, |file| file.size())?;
     let patched = Patched::new(reader);
     let (rows, is_whole) = held_manifests(reader, &patched, segment)?;
-    let (mut hasher, mut damaged) = hash_and_check(&patched, segment, size, &rows)?;
+    let (mut hasher, damaged) = hash_and_check(&patched, segment, size, &rows)?;
+    let mut damaged = still_held(reader, damaged)?;
     let (len, has_unread_pages) = (hasher.count() as u32, patched.has_unread_pages());
 
     // A block may end in a later segment than its first sets, which is nearly always the next.
@@ -88,6 +89,13 @@ pub fn pack<'a>(
     let object = Object { id, tables, is_sound, suspects };
     let upload = Upload::new(reader, id, bytes.into());
     Ok((Packed { object, blocks: rows.len(), damaged, has_unread_pages }, upload))
+}
+
+/// A fork that has been pruned since its manifest was read has holes, which are no damage. After a later prune the
+/// upload no longer has the hash that was taken, and the segment is packed again.
+fn still_held(reader: &Reader, blocks: BTreeSet<BlockRef>) -> Result<BTreeSet<BlockRef>> {
+    let links = blocks.into_iter().filter_map(|block| reader.link(block).transpose());
+    links.map(|link| Ok(link?.info.block)).collect()
 }
 
 fn sets_in(segment: u32, rows: &[Row]) -> impl Iterator<Item = (BlockRef, &StoredSet)> {

@@ -5,6 +5,7 @@ mod evidence;
 mod full_disk;
 mod identity;
 mod moving;
+mod pruning;
 mod reading;
 mod recovery;
 mod room;
