@@ -12,12 +12,18 @@ use kestrel_store::{Access, Disk, DiskFile};
 pub struct FillingDisk<D: ?Sized> {
     inner: Arc<D>,
     is_full: Arc<dyn Fn() -> bool + Send + Sync>,
+    is_barred: fn(&Path) -> bool,
 }
 
 impl<D> FillingDisk<D> {
     /// A disk that is `inner`, and is full whenever `is_full` says so.
     pub fn new(inner: D, is_full: impl Fn() -> bool + Send + Sync + 'static) -> Self {
-        Self { inner: Arc::new(inner), is_full: Arc::new(is_full) }
+        Self { inner: Arc::new(inner), is_full: Arc::new(is_full), is_barred: |_| false }
+    }
+
+    /// The same disk, on which a file cannot be opened even for reading while it `is_barred`.
+    pub fn barring(self, is_barred: fn(&Path) -> bool) -> Self {
+        Self { is_barred, ..self }
     }
 }
 
@@ -32,6 +38,9 @@ impl<D: Disk + ?Sized> Disk for FillingDisk<D> {
         // The store opens a file again for each batch of writes, so failing here fails the writes.
         if access != Access::Read {
             self.has_room()?;
+        }
+        if (self.is_barred)(path) {
+            return Err(io::ErrorKind::NotADirectory.into());
         }
         self.inner.open(path, access)
     }
@@ -66,7 +75,9 @@ impl<D: Disk + ?Sized> Disk for FillingDisk<D> {
     }
 
     fn pinned(&self, dir: &Path) -> io::Result<Option<Arc<dyn Disk>>> {
-        let wrap = |inner| Arc::new(FillingDisk { inner, is_full: self.is_full.clone() }) as _;
+        let is_barred = self.is_barred;
+        let wrap =
+            |inner| Arc::new(FillingDisk { inner, is_full: self.is_full.clone(), is_barred }) as _;
         Ok(self.inner.pinned(dir)?.map(wrap))
     }
 

@@ -189,13 +189,14 @@ async fn a_subscriber_that_stops_reading_is_cut_off_with_the_reason_and_slows_no
     // Giving a known epoch again is the quickest way to make events.
     let file: ValidatorFile = toml::from_str(&net.text("validators.toml")).unwrap();
     let epoch = EpochSpec::new(Slot(0)..=Slot(0), file.validators);
-    eventually(async || {
+    // Each call waits for a sync, so the number of calls is bounded, and not their time.
+    let mut batches = 0..20;
+    while clients[0].status().await.unwrap().counters["subscribers_cut_off"] == 0 {
+        batches.next().expect("the subscriber is never cut off");
         for _ in 0..1000 {
-            clients[0].add_epoch(epoch.clone()).await.unwrap();
+            patiently(clients[0].add_epoch(epoch.clone())).await.unwrap();
         }
-        (clients[0].status().await.unwrap().counters["subscribers_cut_off"] > 0).then_some(())
-    })
-    .await;
+    }
     publish(&clients[0], None, b"the node goes on").await;
     let why = loop {
         if let Err(why) = stalled.message().await {

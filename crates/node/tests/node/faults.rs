@@ -199,7 +199,8 @@ fn a_folder_that_has_just_been_copied_is_durable_once_its_node_has_started() {
     assert!(!stays_unsynced(&rig.config(0).data_dir.join("copied"), start_and_stop));
 }
 
-/// Stores a proof so that it is alone on the first page of the index, which a start does not read.
+/// Stores a proof so that it is alone on the first page of the index, which opening the store does not read.
+/// The node reads it just after its start, and its cache then hides any later fault.
 fn store_proof(rig: &Rig, node: usize, proof: &EquivocationProof) {
     let [one, other] = [b"a", b"b"].map(|it| signed(rig, Slot(1), None, it).shred(0).into());
     let proofs = [proof.clone(), EquivocationProof::new(one, other).unwrap()];
@@ -222,18 +223,22 @@ fn a_proof_that_cannot_be_read_for_a_while_is_an_error_and_is_not_left_out() {
     let [first, second] = [b"a", b"b"].map(|it| signed(&rig, Slot(0), None, it).shred(0).into());
     let proof = EquivocationProof::new(first, second).unwrap();
     store_proof(&rig, 0, &proof);
-    let (node, folder) = (rig.start(0), rig.config(0).data_dir);
-    let (proofs, aside) = (folder.join("index"), folder.join("aside"));
+    static IS_BARRED: AtomicBool = AtomicBool::new(true);
+    // The store is opened on this thread, and the node's own threads read the proofs.
+    let disk = FillingDisk::new(OsDisk, || false).barring(|path| {
+        IS_BARRED.load(SeqCst)
+            && path.parent().is_some_and(|it| it.ends_with("index"))
+            && std::thread::current().name().is_some_and(|it| it.starts_with("kestrel-"))
+    });
+    let mut config = rig.config(0);
+    config.disk = Some(Arc::new(disk));
+    let node = Node::start(config).unwrap();
     run(async {
-        // A file in the place of their directory makes the proofs fail to open.
-        std::fs::rename(&proofs, &aside).unwrap();
-        std::fs::write(&proofs, "").unwrap();
         assert!(matches!(node.proofs(Slot(0), 10).await, Err(Error::Store(_))));
         let mut events = node.subscribe(Some(Slot(0))).await?;
         assert!(matches!(events.next().await, Err(Error::Store(_))));
 
-        std::fs::remove_file(&proofs).unwrap();
-        std::fs::rename(&aside, &proofs).unwrap();
+        IS_BARRED.store(false, SeqCst);
         until(&mut events, &Event::Equivocation(proof)).await.map(drop)
     });
 }
@@ -275,8 +280,8 @@ fn a_list_of_proofs_does_not_leave_a_damaged_one_out_in_silence() {
     let rig = Rig::new(1);
     let [one, other] = [b"a", b"b"].map(|it| signed(&rig, Slot(0), None, it).shred(0).into());
     store_proof(&rig, 0, &EquivocationProof::new(one, other).unwrap());
-    let node = rig.start(0);
     damage_proof(&rig.config(0).data_dir);
+    let node = rig.start(0);
     run(async {
         for _ in 0..2 {
             let refusal = node.proofs(Slot(0), 10).await.unwrap_err();

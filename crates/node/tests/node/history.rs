@@ -2,12 +2,15 @@
 
 use std::io;
 use std::ops::Range;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Condvar, Mutex};
 use std::task::Poll;
 
 use kestrel_node::store::{Archive, WrongArchive};
 use kestrel_node::{
-    BlockRef, Bytes, EpochSpec, Error, Event, History, HistoryStats, Node, Slot, Start, StartError,
+    BlockRef, Bytes, EpochSpec, Error, Event, History, HistoryStats, Hook, Node, Slot, Start,
+    StartError, Wire,
 };
 use kestrel_testkit::FrailArchive;
 
@@ -176,7 +179,9 @@ fn a_block_that_is_damaged_in_the_archive_is_fetched_from_a_peer_and_archived_ag
         for _ in 0..2 {
             grow(&nodes, &mut chain, LEN).await?;
         }
-        wait_for(&nodes[1], |history| history.archive.moved_blocks == 4).await?;
+        // The mended copy lies before the third block. Each mended copy counts as another block.
+        let has_moved = |it: HistoryStats| it.archived_before > chain[2].slot;
+        wait_for(&nodes[1], |it| has_moved(it) && it.archive.moved_blocks >= 4).await?;
         assert!(read(&nodes[1], chain[0]).await? == contents(LEN, 0));
         Ok(())
     });
@@ -258,6 +263,17 @@ fn a_node_refuses_an_archive_that_is_not_mounted_keeps_its_blocks_and_calls_none
     });
 }
 
+/// Lets its node hear nothing until the flag is set.
+struct DeafUntil(Arc<AtomicBool>);
+
+impl Hook for DeafUntil {
+    fn incoming(&mut self, wire: &mut Wire, datagrams: &[&[u8]]) {
+        if self.0.load(SeqCst) {
+            wire.deliver(datagrams);
+        }
+    }
+}
+
 #[test]
 fn a_node_that_is_further_behind_than_its_disk_holds_catches_up_within_its_limit() {
     run(async {
@@ -272,12 +288,16 @@ fn a_node_that_is_further_behind_than_its_disk_holds_catches_up_within_its_limit
         let (mut config, limit) = (rig.config(1), 8 * LEN as u64);
         config.history = Some(History { archive: archive.clone(), local_limit_bytes: limit });
         archive.set(Health::Down);
+        // Until a root is named over them, the blocks of live slots do not wait for room (D8).
+        let has_root = Arc::new(AtomicBool::new(false));
+        config.hook = Some(Box::new(DeafUntil(has_root.clone())));
         let late = Node::start(config).unwrap();
         let within_limit = || {
             let bytes = written_bytes(&rig.config(1).data_dir.join("segments"));
             assert!(bytes <= limit, "{bytes} bytes are on the disk");
         };
         late.set_root(chain[23]).await?;
+        has_root.store(true, SeqCst);
         wait_for(&late, |history| history.local_bytes > limit / 2).await?;
         let errors = late.stats().await?.history.archive.errors;
         wait_for(&late, |history| history.archive.errors > errors + 1).await?;
