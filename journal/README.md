@@ -133,5 +133,6 @@ The [glossary](../docs/glossary.md) explains the terms. Older pages say *view* f
 | [history-test-and-the-least-limit](history-test-and-the-least-limit.md) | Why did a node stay over its limit in the history test? |
 | [races-in-the-audit](races-in-the-audit.md) | Which trials assumed an order that nothing promises? |
 | [races-in-the-rust-tests](races-in-the-rust-tests.md) | Which tests of real nodes could fail by chance, and why do they run first? |
+| [a-search-for-races](a-search-for-races.md) | Which races did forced delays find in those tests? |
 | [earlier-figures](earlier-figures.md) | What did earlier commits measure? |
 | [changes-until-8f3efd57](changes-until-8f3efd57.md) | What led up to the first release? |

@@ -97,3 +97,4 @@ These were read in the same way, by a model that wrote none of them. No test was
 | `a_lost_record_is_made_again_from_the_other` | signing | It expected a lost shared record to be made again unasked, which is bug 1342. Renamed, it now expects a refusal, and then asserts the same as before. |
 | `used_key_passes_for_new.py`, `restored_record_passes.py` | signing | The first also restores a file that differs, as rsync does, and accepts a signer that refuses a read-only note. The second removes that note first, as the guide now says (1341). |
 | `too_many` in `verdicts.rs` | replays | Its gaps are uneven, since equal ones now take one run (1115). It overflows the same number of runs, with twice the slots. |
+| five tests of real nodes | races | Not yet read by a second reader. [Their page](a-search-for-races.md#what-changed) has each race and change. The subscriber's test now bounds its calls, and no longer their total time. |
