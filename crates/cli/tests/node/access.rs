@@ -80,7 +80,7 @@ async fn beyond_loopback_a_node_needs_tls_and_a_token_and_then_every_call_needs_
     net.at(0, "publish validators.toml").ok();
     let status = format!("status --api {}", net.target(0).address);
     net.run(&format!("{status} --ca-file node-0/tls.crt")).says(1, "Unauthenticated");
-    net.run(&format!("{status} --token-file node-0/api.token")).says(1, "error");
+    net.run(&format!("{status} --token-file node-0/api.token")).says(2, "error");
 }
 
 #[test]
