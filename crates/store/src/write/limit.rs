@@ -108,7 +108,7 @@ impl Limit {
     }
 
     /// Whether the oldest segment must move. One that `is_recent` has the root or a fork, which peers and
-    /// the client will soon read, so even a tiny limit leaves a few blocks' worth of those.
+    /// the client will soon read, so a few blocks' worth of those stay as far as the limit allows.
     pub(crate) fn must_move(&self, local_bytes: u64, is_recent: bool) -> bool {
         let kept = if self.space != DiskSpace::Ample {
             0
@@ -118,7 +118,8 @@ impl Limit {
                 .saturating_sub(freed)
                 .min(self.room_for_bulk().saturating_sub(self.awaited_bytes))
         } else {
-            (self.bytes - self.headroom()).max(if is_recent { self.headroom_bytes } else { 0 })
+            let for_recent = if is_recent { self.headroom_bytes.min(self.bytes) } else { 0 };
+            for_recent.max(self.bytes - self.headroom())
         };
         local_bytes > self.ran_out_at.map_or(kept, |bytes| kept.min(bytes / 2))
     }

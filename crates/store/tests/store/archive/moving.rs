@@ -47,20 +47,8 @@ fn every_limit_holds_after_each_block_however_small_the_blocks_are() {
     }
 }
 
-#[test]
-fn the_root_and_a_few_forks_stay_local_whatever_the_limit() {
-    let (blocks, mut rig) = (history(), Rig::on(Frail::new(), &FrailArchive::new(1), 0));
-    rig.archiver.set_headroom(LIMIT);
-    rig.root(&blocks[..38]);
-    blocks[38..].iter().for_each(|block| apply(&mut rig.frail.store, &block.writes()));
-    rig.settle();
-    assert_eq!(blocks.iter().position(|block| rig.is_local(block)), Some(37));
-    assert!(rig.is_local(&blocks[39]));
-}
-
 // Bug 743.
 #[test]
-#[should_panic(expected = "rig.local_bytes() <= limit")]
 fn the_root_and_a_few_forks_stay_local_as_far_as_a_small_limit_allows() {
     for (limit, first_local) in [(600_000, Some(37)), (450_000, Some(38)), (50_000, None)] {
         let (blocks, mut rig) = (history(), Rig::on(Frail::new(), &FrailArchive::new(1), limit));
