@@ -1,12 +1,14 @@
-# 1302. Ending a fixed set unconfirms a proof (open)
+# 1302. Ending a fixed set unconfirmed a proof
 
-**Seen** on real processes, by an independent test of the core. On the clock, a leader of a fixed set signs a slot twice, the slot is skipped, and a node tells `equivocation`.
-The operator then gives the validator file a `last_slot`, as the integration guide says. Once the root is 64 epochs further on,
-`ListProofs` gives the proof without `leader_confirmed`, and a replay gives `unconfirmed_proof`. The API says that `equivocation` is never taken back.
+**Seen** on real processes, by an independent test of the core. A leader of a fixed set signed a slot twice, the slot was skipped, and a node told `equivocation`.
+The operator then gave the validator file a `last_slot`. Once the root was 64 epochs further on, `ListProofs` gave the proof without `leader_confirmed`.
 
-**Cause.** The node notes who led a proof's slot only if it may forget that (`Ledger::may_forget_leaders` in `crates/ledger/src/ledger/on_proof.rs`).
-It takes a fixed set to last for ever, and writes no notes later, when the set gets an end or is forgotten. By the code, witnesses of skipped slots lack their notes too.
+**Cause.** The node noted who led the slot of a proof or a witness only if it might forget that, and took a fixed set to last for ever.
 
-**Fix.** None yet.
+**Fix.** A set gets its end only by a restart, and a start now notes the leader of each proof that lacks a note. Older witnesses are [bug 1394](1394-older-witnesses-get-their-notes-late.md).
 
-**Test.** `just bugs -k 1302` is expected to fail.
+**Failed try.** Noting leaders always doubled the writes of old proofs, and failed `old_proofs_do_not_hold_up_a_new_block_on_a_slow_disk`.
+
+**Tests.** `the_leaders_of_proofs_and_witnesses_are_noted_once_a_fixed_set_has_an_end`, and `just bugs -k 1302`, which failed without the fix.
+
+**Cost.** Unless the set is fixed, a start looks up the note of every proof.

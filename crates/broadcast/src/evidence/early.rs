@@ -38,6 +38,11 @@ impl Early {
         [self.ends.release(slots.clone()), self.latest.release(slots)].concat()
     }
 
+    /// Takes out the oldest shred that `peer` has sent.
+    pub fn take_oldest(&mut self, peer: ValidatorIndex) -> Option<Shred> {
+        self.ends.take_oldest(peer).or_else(|| self.latest.take_oldest(peer))
+    }
+
     /// Drops what `peer` has sent.
     pub fn forget_peer(&mut self, peer: ValidatorIndex) {
         self.latest.forget_peer(peer);
@@ -66,13 +71,13 @@ impl Table {
         self.shreds.insert(key, (from, arrival, shred.clone()));
         self.arrivals += 1;
         self.change_keys(from, |keys| keys.insert(arrival, key));
-        if self.shreds.len() > MAX_SHREDS
-            && let Some(&(_, heaviest)) = self.sizes.last()
-            && let Some((_, oldest)) = self.change_keys(heaviest, BTreeMap::pop_first)
-        {
-            return self.shreds.remove(&oldest).map(|(from, _, shred)| (from, shred));
-        }
-        None
+        let &(_, heaviest) = self.sizes.last().filter(|_| self.shreds.len() > MAX_SHREDS)?;
+        Some((heaviest, self.take_oldest(heaviest)?))
+    }
+
+    fn take_oldest(&mut self, sender: ValidatorIndex) -> Option<Shred> {
+        let (_, oldest) = self.change_keys(sender, BTreeMap::pop_first)?;
+        self.shreds.remove(&oldest).map(|(.., shred)| shred)
     }
 
     fn release(&mut self, slots: RangeInclusive<Slot>) -> Vec<(ValidatorIndex, Shred)> {

@@ -374,6 +374,13 @@ impl Server {
         None
     }
 
+    /// Gives `peer` back the price of a comparison.
+    pub fn refund_comparison(&mut self, peer: ValidatorIndex) {
+        if let Some(asker) = self.askers.get_mut(&peer) {
+            asker.comparisons.refund(COMPARISON_COST);
+        }
+    }
+
     /// Whether a comparison of this set's half has just been admitted for `peer`.
     pub fn has_compared(&self, peer: ValidatorIndex, header: &SignedHeader) -> bool {
         let (place, mark) = comparison_mark(header, false);

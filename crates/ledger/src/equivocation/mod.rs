@@ -76,8 +76,10 @@ fn accusation(proof: &EquivocationProof) -> Accusation {
 /// Where a proof comes from.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Source {
-    /// This peer sent at least one of the two shreds, and is charged for a bad signature.
+    /// This peer sent both shreds, and is charged for a bad signature.
     Peer(ValidatorIndex),
+    /// The same for only the second shred. The store has the first.
+    PeerAndStore(ValidatorIndex),
     /// The broadcast has checked it, and has pushed it on.
     Broadcast,
     /// The node had taken both versions.
@@ -173,7 +175,7 @@ impl Equivocations {
     /// Whether a proof against a key that no known epoch gives stake counts, now that it has come from `source`.
     pub fn is_vouched_for(&mut self, link: &Link, source: Source, accusation: Accusation) -> bool {
         match source {
-            Source::Peer(from) => {
+            Source::Peer(from) | Source::PeerAndStore(from) => {
                 !link.env.cluster.governs(accusation.0) && self.vouchers.add(link, from, accusation)
             }
             Source::Broadcast => false,
@@ -300,7 +302,7 @@ impl Equivocations {
         if is_rationed && !self.has_room_for_old_proof(env.now, proof.signer()) {
             return Err(DropReason::OverBudget);
         }
-        let Source::Peer(from) = source else { return Ok(()) };
+        let (Source::Peer(from) | Source::PeerAndStore(from)) = source else { return Ok(()) };
         for header in proof.signed_headers() {
             signatures.verify_header(env, out, from, header)?;
         }

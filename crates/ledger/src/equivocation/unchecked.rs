@@ -40,6 +40,10 @@ impl Unchecked {
         self.refused.release(Slot(0)..=Slot(u64::MAX))
     }
 
+    pub fn take_next_refused(&mut self, from: ValidatorIndex) -> Option<Shred> {
+        self.refused.take_oldest(from)
+    }
+
     pub fn take_overdue(&mut self, now: Time) -> Vec<(ValidatorIndex, Shred)> {
         let overdue = self.asked.extract_if(.., |_, (until, _)| now >= *until);
         overdue.map(|((from, _), (_, shred))| (from, shred)).collect()

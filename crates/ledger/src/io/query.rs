@@ -72,6 +72,8 @@ pub enum Found {
     Reply(Vec<Body>),
     /// A proof whose signatures are still unchecked, and what the store knows of its slot's leader.
     Proof(EquivocationProof, StoredLeader),
+    /// The same for one whose first half is the store's, and whose second is the peer's.
+    Conflict(EquivocationProof, StoredLeader),
     /// The same for a half that the store lacks, and that conflicts with nothing that it could read.
     NoConflict(Half, StoredLeader),
     /// The store has the header of the half that has a shred of this set.
@@ -190,7 +192,7 @@ impl Lookup {
                     (evidence.half_against(half.header()), evidence.has(half.header()));
                 let leader = StoredLeader::read(store, slot);
                 match own.and_then(|own| EquivocationProof::from_halves(own, half.clone())) {
-                    Some(proof) => Found::Proof(proof, leader),
+                    Some(proof) => Found::Conflict(proof, leader),
                     None if is_stored => Found::Stored(half.shred().signed_header().id()),
                     None => Found::NoConflict(half, leader),
                 }

@@ -11,7 +11,7 @@ use kestrel_link::Link;
 use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::outcome::DropReason;
 use kestrel_link::time::Time;
-use kestrel_shred::{BlockRef, PublicKey, Shred, SignedHeader, Slot, Witness};
+use kestrel_shred::{BlockRef, EquivocationProof, PublicKey, Shred, SignedHeader, Slot, Witness};
 
 use crate::equivocation::comparison::Comparison;
 use crate::equivocation::leaders::StoredLeader;
@@ -78,8 +78,44 @@ impl Ledger {
             self.out.query(Query::own(Lookup::Overdue(from, shred)));
         }
         for (from, shred) in self.witnesses.unchecked.take_refused() {
-            self.handle_stray(link, broadcast, from, Stray::Half(shred.clone().into()));
-            self.handle_stray(link, broadcast, from, Stray::Untaken(shred));
+            self.ask_again(link, broadcast, from, shred);
+        }
+    }
+
+    fn ask_again(
+        &mut self,
+        link: &mut Link,
+        broadcast: &mut Broadcast,
+        from: ValidatorIndex,
+        shred: Shred,
+    ) {
+        self.handle_stray(link, broadcast, from, Stray::Half(shred.clone().into()));
+        self.handle_stray(link, broadcast, from, Stray::Untaken(shred));
+    }
+
+    /// Takes the proof that the store has made with a peer's shred. If that leaves new evidence, which has rations of its
+    /// own, the comparison costs the peer nothing. So a burst of true versions does not wait in memory.
+    pub(super) fn handle_conflict(
+        &mut self,
+        link: &mut Link,
+        broadcast: &mut Broadcast,
+        from: ValidatorIndex,
+        proof: EquivocationProof,
+        stored: StoredLeader,
+    ) {
+        let sent = *proof.shreds()[1].signed_header();
+        let is_kept = |ledger: &Self| {
+            ledger.witnesses.ration.has_admitted(sent.id())
+                || ledger.equivocations.holds_strong((sent.slot, sent.signer))
+        };
+        let was_kept = is_kept(self);
+        // The packet has had its outcome counted, and a forgery is charged to the peer.
+        _ = self.consider(link, broadcast, Source::PeerAndStore(from), proof, stored);
+        if !was_kept && is_kept(self) {
+            broadcast.server.refund_comparison(from);
+            if let Some(next) = self.witnesses.unchecked.take_next_refused(from) {
+                self.ask_again(link, broadcast, from, next);
+            }
         }
     }
 
@@ -89,7 +125,12 @@ impl Ledger {
         for (from, shred) in
             [unchecked.take_overdue(Time::NEVER), unchecked.take_refused()].concat()
         {
-            self.keep_untaken(link, broadcast, from, &shred, StoredLeader::UNASKED);
+            // There is no time to ask the store who led. A witness accuses nobody, and no peer can cause a stop.
+            let (slot, signer) = (shred.signed_header().slot, shred.signed_header().signer);
+            let may_have_led = link.env.cluster.may_lead(slot, &signer)
+                || link.env.cluster.has_forgotten(slot) && self.has_stake(link, signer);
+            let rooted = Ok(may_have_led.then_some(signer));
+            self.keep_untaken(link, broadcast, from, &shred, StoredLeader { rooted, noted: None });
         }
         self.equivocations.write_all(&mut self.out);
         self.witnesses.write_all(&mut self.out);

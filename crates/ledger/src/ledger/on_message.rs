@@ -164,6 +164,10 @@ impl Ledger {
                     leader,
                 )
             }
+            Found::Conflict(proof, leader) => {
+                let peer = peer.expect("a half comes from a peer");
+                self.handle_conflict(link, broadcast, peer, proof, leader);
+            }
             Found::NoConflict(half, leader) => {
                 let peer = peer.expect("a half comes from a peer");
                 self.handle_no_conflict(link, broadcast, peer, half.shred(), leader);

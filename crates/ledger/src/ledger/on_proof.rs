@@ -139,8 +139,12 @@ impl Ledger {
         proof: &EquivocationProof,
         stored: StoredLeader,
     ) {
-        let Source::Peer(from) = source else { return };
-        for shred in proof.shreds() {
+        let (from, sent) = match source {
+            Source::Peer(from) => (from, &proof.shreds()[..]),
+            Source::PeerAndStore(from) => (from, &proof.shreds()[1..]),
+            Source::Broadcast | Source::Own => return,
+        };
+        for shred in sent {
             self.keep_rationed(link, broadcast, from, shred, stored);
         }
     }
@@ -179,7 +183,7 @@ impl Ledger {
         }
     }
 
-    /// Takes in the proofs that a start has found, and asks the store about the leaders that only it may know, and
+    /// Takes in the proofs that a start has found, and asks the store what it knows of their leaders, and
     /// which proofs are weak.
     pub(super) fn recall_proofs(
         &mut self,
@@ -187,16 +191,16 @@ impl Ledger {
         broadcast: &mut Broadcast,
         proofs: Vec<Accusation>,
     ) {
-        let mut unknown = Vec::new();
+        let (may_forget, mut asked) = (self.may_forget_leaders(link), Vec::new());
         for &(slot, signer) in &proofs {
             let leader = self.known_leader(link, slot);
             self.equivocations.insert((slot, signer), leader == Some(signer));
             if leader == Some(signer) {
                 broadcast.have_proof(slot);
             }
-            unknown.extend(leader.is_none().then_some(slot));
+            asked.extend((leader.is_none() || may_forget).then_some(slot));
         }
-        for slots in unknown.chunks(LEADERS_PER_QUERY) {
+        for slots in asked.chunks(LEADERS_PER_QUERY) {
             self.out.query(Query::own(Lookup::Leaders(slots.into())));
         }
         for proofs in proofs.rchunks(LEADERS_PER_QUERY) {
@@ -212,6 +216,11 @@ impl Ledger {
         for (slot, stored) in leaders {
             if let Ok(Some(leader)) = self.leader_by(link, slot, stored) {
                 self.equivocations.recall_confirmed((slot, leader));
+            }
+            // The proof may be from a time when the set had no end, and so needed no notes.
+            if stored.rooted == Ok(None) && stored.noted.is_none() && self.may_forget_leaders(link)
+            {
+                self.note_leader(link, slot);
             }
         }
     }

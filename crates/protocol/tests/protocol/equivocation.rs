@@ -1,8 +1,10 @@
-use kestrel_protocol::{Body, Event, RelayMapId, Route, ValidatorFile};
-use kestrel_shred::{BlockRef, CodedSet, Shredder, Slot};
+use kestrel_protocol::{
+    Body, Cluster, Event, RelayMapId, Route, StoreReader, ValidatorFile, Write,
+};
+use kestrel_shred::{BlockRef, CodedSet, EquivocationProof, Shred, Shredder, Slot, Witness};
 
-use crate::consensus_slots::{launch, open_at, publish};
-use crate::net::{Disk, Net, Node, bytes, file, id_of, key};
+use crate::consensus_slots::{launch, open_at, publish, sign};
+use crate::net::{Disk, Net, Node, bytes, ending, file, id_of, key};
 use crate::traffic::wave_shred;
 
 fn reported(node: &Node, slot: u64) -> bool {
@@ -352,4 +354,41 @@ fn a_proof_is_taken_for_a_slot_that_is_live_was_opened_or_has_a_block() {
         net.run(100);
         assert!(reported(&net.nodes[1], slot), "{slot}");
     }
+}
+
+/// Whether a node notes who led each of these slots, once its fixed set has been given an end. It has a proof of slot 1,
+/// and a witness of each later one.
+fn notes_leaders_of_an_ended_set(last: u64) -> bool {
+    let mut net = Net::new(file([1; 4]));
+    for slot in 1..=last {
+        let leader = net.cluster.signer(Slot(slot)).copied();
+        let leader = (0..4).find(|&it| Some(key(it).public()) == leader).unwrap();
+        let [one, other] =
+            [b"a", b"b"].map(|it| Shred::from(sign(&net, leader, slot, None, it)[0].shred(0)));
+        let write = match slot {
+            1 => Write::Proof(EquivocationProof::new(one, other).unwrap()),
+            _ => Write::Witness(Witness::Shred(one)),
+        };
+        net.nodes[1].disk.apply(write).unwrap();
+    }
+    net.nodes[1].disk.apply(Write::Sync).unwrap();
+    net.cluster = Cluster::new(ending(9999, file([1; 4]))).unwrap().into();
+    net.restart(1, net.nodes[1].disk.clone());
+    net.run(5000);
+    (1..=last)
+        .map(Slot)
+        .all(|it| net.nodes[1].disk.noted_leader(it).as_ref() == net.cluster.signer(it))
+}
+
+// Bug 1302.
+#[test]
+fn the_leaders_of_proofs_and_witnesses_are_noted_once_a_fixed_set_has_an_end() {
+    assert!(notes_leaders_of_an_ended_set(100));
+}
+
+// Bug 1394.
+#[test]
+#[should_panic(expected = "notes_leaders")]
+fn the_leaders_of_older_witnesses_are_noted_as_soon() {
+    assert!(notes_leaders_of_an_ended_set(1200));
 }

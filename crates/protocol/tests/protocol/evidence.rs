@@ -385,6 +385,53 @@ fn shreds_beyond_their_senders_budget_of_comparisons_are_compared_later() {
     assert_eq!(net.nodes[1].disk.recovered().proofs.len(), rivals.len());
 }
 
+// Bug 1232.
+#[test]
+fn a_crash_just_after_a_burst_of_second_versions_loses_none() {
+    let (mut net, rivals) = rivals_of_rooted_blocks();
+    rivals.iter().for_each(|set| send(&mut net, 1, Route::LATER_WAVE, set));
+    net.run(1500);
+    net.restart(1, net.nodes[1].disk.clone());
+    net.run(90_000);
+    assert_eq!(net.nodes[1].disk.recovered().proofs.len(), rivals.len());
+}
+
+/// Node 1 ends 3 s after a burst of second versions, whose blocks its store cannot reach.
+fn end_while_comparisons_hang(is_clean: bool) {
+    let (mut net, rivals) = rivals_of_rooted_blocks();
+    net.nodes[1].unanswered = Some(Default::default());
+    rivals.iter().for_each(|set| send(&mut net, 1, Route::LATER_WAVE, set));
+    for _ in 0..6 {
+        net.run(500);
+        for query in net.nodes[1].unanswered.replace(Default::default()).unwrap() {
+            if query.block_slot().is_none() {
+                let answer = query.answer(&mut net.nodes[1].disk, &kestrel_protocol::Uncached);
+                net.with(1, |protocol, now| protocol.handle_answer(now, answer));
+            }
+        }
+    }
+    if is_clean {
+        net.with(1, |protocol, _| protocol.save_evidence());
+    }
+    for header in rivals.iter().map(CodedSet::header) {
+        let kept = net.nodes[1].disk.witnesses(header.slot);
+        assert!(kept.iter().any(|it| it.header().id() == header.id()), "one is lost");
+    }
+}
+
+// Bug 1232.
+#[test]
+fn a_stop_keeps_a_burst_of_second_versions_whose_comparisons_hang() {
+    end_while_comparisons_hang(true);
+}
+
+// Bug 1393.
+#[test]
+#[should_panic(expected = "one is lost")]
+fn a_crash_loses_none_of_a_burst_of_second_versions_whose_comparisons_hang() {
+    end_while_comparisons_hang(false);
+}
+
 // Bug 1110.
 #[test]
 fn a_stop_saves_the_witnesses_and_proofs_that_wait_for_a_slow_disk() {
