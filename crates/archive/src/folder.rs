@@ -12,7 +12,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kestrel_store::{Archive, ArchiveId};
-use rustix::fs::{AtFlags, Dir, Mode, OFlags, mkdirat, openat, renameat, unlinkat};
+use rustix::fs::{
+    Access, AtFlags, Dir, Mode, OFlags, accessat, mkdirat, openat, renameat, unlinkat,
+};
 use rustix::io::Errno;
 
 /// How much of an object is read back at a time.
@@ -49,6 +51,10 @@ impl Archive for Folder {
 
     fn list(&self, prefix: &str) -> io::Result<Vec<String>> {
         self.open()?.list(prefix)
+    }
+
+    fn check_access(&self, name: &str) -> io::Result<()> {
+        self.open()?.check_access(name)
     }
 
     fn pinned(&self) -> io::Result<Option<Arc<dyn Archive>>> {
@@ -151,6 +157,20 @@ impl Archive for OpenFolder {
             Some(()) => self.read(ArchiveId::OBJECT, File::sync_data).and(self.sync_names(name)),
             None => Ok(()),
         }
+    }
+
+    fn check_access(&self, name: &str) -> io::Result<()> {
+        let named = |dir, it: io::Error| io::Error::new(it.kind(), format!("{dir}: {it}"));
+        let mut deepest = ".";
+        for dir in directories(name) {
+            match self.open(dir, OFlags::RDONLY | OFlags::DIRECTORY) {
+                Ok(_) => deepest = dir,
+                Err(error) if error.kind() == ErrorKind::NotFound => break,
+                Err(error) => return Err(named(dir, error)),
+            }
+        }
+        let access = Access::WRITE_OK | Access::EXEC_OK;
+        accessat(&self.0, deepest, access, AtFlags::empty()).map_err(|it| named(deepest, it.into()))
     }
 
     fn list(&self, prefix: &str) -> io::Result<Vec<String>> {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use kestrel_api::server::{Options, RemoteSigner, Tls};
+use kestrel_api::server::{Options, RemoteSigner, ServeError, Tls};
 use kestrel_api::{Address, BadToken, Token};
 use kestrel_node::{
     BlockId, Cluster, Config, EpochSpec, FeedPolicy, FileProblem, History, Lanes, PublicKey, Slot,
@@ -297,7 +297,12 @@ impl NodeFile {
             signer: self.remote_signer.clone(),
             metrics: self.metrics.as_ref().map(|metrics| metrics.listen),
         };
-        options.check().context("[api] needs token_file, tls_certificate_file and tls_key_file")?;
+        match options.check() {
+            exposed @ Err(ServeError::Exposed(_)) => {
+                exposed.context("[api] needs token_file, tls_certificate_file and tls_key_file")?
+            }
+            other => other.context("[api]")?,
+        }
         Ok(options)
     }
 }

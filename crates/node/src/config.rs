@@ -258,6 +258,26 @@ impl Config {
         settings.into_iter().find_map(|(name, is_set)| is_set.then_some(name))
     }
 
+    /// Fails as a start would, if the settings are wrong whatever the data folder holds.
+    pub fn check(&self) -> Result<(), StartError> {
+        if let Some(setting) = self.setting_for_ledger().filter(|_| self.folder().is_err()) {
+            return Err(StartError::NeedsLedger(setting));
+        }
+        let slot_len = self.cluster.clock().slot_len;
+        if self.max_root_age.is_some_and(|age| age <= slot_len) {
+            return Err(StartError::MaxRootAge(slot_len));
+        }
+        if let Some(spare) = &self.spare_key
+            && [self.validator_key(), self.key.public()].contains(&spare.public())
+        {
+            return Err(StartError::SpareKeyInUse);
+        }
+        match self.public_address.filter(|&it| !kestrel_protocol::is_unicast(it)) {
+            Some(address) => Err(StartError::PublicAddress(address)),
+            None => Ok(()),
+        }
+    }
+
     /// The key that names this validator.
     pub fn validator_key(&self) -> PublicKey {
         self.signer().public_key()

@@ -31,7 +31,7 @@ pub(crate) fn open(
     compute: Arc<dyn TreeCompute>,
     read_clock: impl FnOnce() -> (Time, WallOffset),
 ) -> Result<Opened, StartError> {
-    check_config(config)?;
+    config.check()?;
     let data_dir = &config.data_dir;
     if config.disk.is_none() {
         // The folder may just have been moved or restored, and opening it syncs only the latest blocks.
@@ -51,9 +51,6 @@ pub(crate) fn open(
     let (now, wall) = read_clock();
     let cluster = Arc::new(config.cluster.clone().with_wall_offset(wall));
     let host = HostKeys::new(config, key);
-    if host.spare_key().is_some_and(|it| [key, config.key.public()].contains(&it)) {
-        return Err(StartError::SpareKeyInUse);
-    }
     let identity = Identity { keys: host.first(), seed };
     let stored = recovered.instructions.clone();
     let mut protocol = Protocol::new(cluster, identity, recovered, compute, now)?;
@@ -121,21 +118,13 @@ fn resume_tenure(
 
 /// Fails if [`open`] would refuse the config's folder. It changes nothing, and the node may be running.
 pub(crate) fn check(config: &Config) -> Result<(), StartError> {
-    check_config(config)?;
+    config.check()?;
     let mut reader = Reader::open_on(config.disk(), config.folder()?)?;
     check_cluster(config, reader.cluster())?;
     check_folder(config, &reader)?;
     let identity = Identity { keys: config.key.clone().into(), seed: 0 };
     let cluster = Arc::new(config.cluster.clone());
     Protocol::new(cluster, identity, reader.recovered()?, Arc::new(Uncached), Time(0))?;
-    Ok(())
-}
-
-fn check_config(config: &Config) -> Result<(), StartError> {
-    let slot_len = config.cluster.clock().slot_len;
-    if config.max_root_age.is_some_and(|age| age <= slot_len) {
-        return Err(StartError::MaxRootAge(slot_len));
-    }
     Ok(())
 }
 

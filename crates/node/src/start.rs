@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::{io, thread};
 
-use kestrel_protocol::{Identity, Standalone, Uncached, is_unicast};
+use kestrel_protocol::{Identity, Standalone, Uncached};
 use kestrel_shred::PublicKey;
 use tokio::sync::watch;
 
@@ -84,6 +84,7 @@ fn without_ledger(mut config: Config) -> Result<Transport, StartError> {
     if let Some(setting) = config.setting_for_ledger() {
         return Err(StartError::NeedsLedger(setting));
     }
+    config.check()?;
     kestrel_shred::warm_up();
     let (key, mut clock) = (config.validator_key(), Clock::new(config.clock_offset.take()));
     let now = clock.now();
@@ -167,9 +168,6 @@ fn listen(
 ) -> Result<Listener, StartError> {
     let has_upstreams = !config.upstreams.is_empty() || !config.trusted_upstreams.is_empty();
     let any_port = || has_upstreams.then(|| (every_interface(), 0).into());
-    if let Some(address) = config.public_address.filter(|&it| !is_unicast(it)) {
-        return Err(StartError::PublicAddress(address));
-    }
     let configured = config.bind.or(config.public_address.map(bind_for));
     let bind = configured.or(listed).or_else(any_port).ok_or(StartError::Unlisted(key))?;
     let options = SocketOptions {

@@ -118,8 +118,9 @@ pub enum ServeError {
 }
 
 impl Options {
-    /// Refuses options that would expose the node. [`Server::bind`](super::Server::bind) does too.
+    /// Refuses options that would expose the node, or whose TLS identity is unusable. [`Server::bind`](super::Server::bind) does too.
     pub fn check(&self) -> Result<(), ServeError> {
+        self.tls.as_ref().map(Tls::acceptor).transpose()?;
         let is_guarded = self.token.is_some() && self.tls.is_some();
         self.listen.iter().try_for_each(|address| match *address {
             Address::Tcp(it) if !is_guarded && !is_loopback(it) => Err(ServeError::Exposed(it)),

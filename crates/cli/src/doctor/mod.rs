@@ -13,7 +13,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use kestrel_node::{Config, History, Node};
+use kestrel_node::{Config, History, Node, StartError};
 use kestrel_protocol::Time;
 use kestrel_store::{Error, Reader, archive_id};
 
@@ -70,6 +70,10 @@ pub async fn run(args: Args) -> Outcome {
     }
     file.api()?;
     let mut config = file.node()?;
+    if let Err(error) = config.check() {
+        would_not_start(error).tell("config");
+        return Ok(ExitCode::FAILURE);
+    }
     let folder = config.folder().is_ok().then(|| folder(&config));
     let cluster = with_epochs(config.cluster, &args.epoch)?;
     config.cluster = cluster.with_transport_keys_at(now()).unwrap_or(cluster);
@@ -99,8 +103,12 @@ fn folder(config: &Config) -> Finding {
         Ok(()) => Finding::Good(
             "the data folder opens, and fits the config and the validator file".into(),
         ),
-        Err(error) => Finding::Failure("the node would not start".into(), error.to_string()),
+        Err(error) => would_not_start(error),
     }
+}
+
+fn would_not_start(error: StartError) -> Finding {
+    Finding::Failure("the node would not start".into(), error.to_string())
 }
 
 /// The object by which the doctor tests that an archive takes writes. Nothing reads it.
@@ -115,6 +123,7 @@ fn archive(data_dir: &Path, history: &History) -> Finding {
         // A folder that does not open has its own finding.
         if let Ok(reader) = Reader::open(data_dir) {
             reader.check_archive(archive.clone())?;
+            reader.check_archive_access(&*archive)?;
         }
         archive.put(WRITE_TEST, "kestrel doctor\n".into()).map_err(failed).map(|()| id)
     };

@@ -280,6 +280,24 @@ async fn the_doctor_does_not_approve_an_archive_that_takes_no_writes() {
     net.at(0, "doctor").says(1, "FAIL archive");
     fs::remove_dir(net.path("archive/write-test")).unwrap();
     assert!(net.at(0, "doctor").mentions("ok   archive"));
+    // Bug 1077. The cluster's directory may be another user's. The doctor has not made it.
+    let cluster = net.text("validators.toml").split('"').nth(1).unwrap().to_string();
+    net.write(&format!("archive/{cluster}"), "");
+    net.at(0, "doctor").says(1, "FAIL archive");
+}
+
+// Bug 1345.
+#[test]
+fn the_doctor_fails_a_config_that_the_node_would_refuse() {
+    let net = Devnet::init(1, 0);
+    let sound = net.text(CONFIG);
+    let tls = "[api]\ntls_certificate_file = \"node.key\"\ntls_key_file = \"node.key\"\n";
+    net.write(CONFIG, sound.replace("[api]\n", tls));
+    assert!(net.at(0, "doctor").mentions("TLS"));
+    for mistake in ["spare_key_file = \"node.key\"", "public_address = \"0.0.0.0:7500\""] {
+        net.write(CONFIG, format!("{mistake}\n{sound}"));
+        net.at(0, "doctor").says(1, "FAIL config");
+    }
 }
 
 #[tokio::test]

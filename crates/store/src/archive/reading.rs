@@ -9,7 +9,7 @@ use kestrel_shred::{BlockRef, Set, Slot};
 
 use crate::archive::downloads::{Content, Part};
 use crate::archive::link::ArchiveLink;
-use crate::archive::object::{self, Note, Object};
+use crate::archive::object::{self, Note, Object, ObjectId};
 use crate::error::{Error, Result};
 use crate::format::codec::Codec;
 use crate::format::record::{Link, Manifest};
@@ -192,6 +192,17 @@ impl Reader {
     pub fn check_archive(&self, archive: Arc<dyn Archive>) -> Result<()> {
         let link = ArchiveLink::new(archive, &self.shared.folder);
         link.visit()?.check(self.shared.note()).map(drop)
+    }
+
+    /// Checks that this user may store the folder's next segments in `archive`.
+    pub fn check_archive_access(&self, archive: &dyn Archive) -> Result<()> {
+        let (prefix, next) =
+            (object::prefix(&self.shared.folder), self.shared.state.lock().archived.before);
+        // The second needs a new directory.
+        [next, u32::MAX].into_iter().try_for_each(|segment| {
+            let name = ObjectId { segment, len: 0, digest: [0; 16] }.name(&prefix);
+            archive.check_access(&name).map_err(|cause| Error::Archive(cause.into()))
+        })
     }
 
     /// A block's sets, [wherever they are](Self::with_archive).

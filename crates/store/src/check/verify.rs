@@ -92,6 +92,7 @@ impl Reader {
         let Some(link) = shared.archive.get().filter(|_| self.source.reaches_archive()) else {
             return Ok(());
         };
+        link.visit()?.check(shared.note())?;
         let files = shared.folder.numbers::<u32>(SEGMENTS)?;
         let moved = 0..shared.state.lock().archived.before;
         let is_needed =

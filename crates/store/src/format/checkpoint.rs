@@ -1,10 +1,13 @@
 //! The checkpoint: what the log amounts to at the beginning of one segment, so that a start reads no
 //! earlier one. It is replaced by a rename, and has every page twice.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 
 use crate::error::{Error, Result};
 use crate::format::codec::{Codec, fields};
+use crate::format::entry::{LOST_RUNS, Table};
 use crate::format::folder::{Folder, Name};
 use crate::format::page::PAYLOAD;
 use crate::format::record::Record;
@@ -68,12 +71,36 @@ impl Checkpoint {
     }
 }
 
-/// A lost archive takes millions of segments with it. So the file has a range of lost ones as its last, and then its first.
+/// A lost archive takes millions of segments with it. So the file has a run of lost ones as its last, and then
+/// its first. `f09f8360` takes those for two segments, so an entry repeats the run, which that release keeps in its index.
 fn with_lost_ranges(records: &[Record]) -> Vec<Record> {
-    let ranges = records
-        .chunk_by(|a, b| matches!((a, b), (&Record::Lost(a), &Record::Lost(b)) if a + 1 == b));
-    let ends = ranges.flat_map(|range| range[1..].last().into_iter().chain(range.first()));
-    ends.cloned().collect()
+    // That release would free these pages, where a recovery may have put a seal. So each such segment ends a run.
+    let extents = records.iter().flat_map(|it| match it {
+        Record::Fork(fork) => &fork.extents[..],
+        Record::Unclaimed(pages) => std::slice::from_ref(pages),
+        _ => &[],
+    });
+    let named = BTreeSet::from_iter(extents.map(|it| it.start.segment));
+    let runs = records.chunk_by(|a, b| match (a, b) {
+        (Record::Lost(a), Record::Lost(b)) => a + 1 == *b && !named.contains(a),
+        _ => false,
+    });
+    let mut short = Vec::new();
+    for run in runs {
+        match *run {
+            [Record::Lost(first), _, .., Record::Lost(last)] => {
+                let ends = (first, last).encode();
+                let key = Table::Segments.key(LOST_RUNS, blake3::hash(&ends).into());
+                short.extend([
+                    Record::Lost(last),
+                    Record::Lost(first),
+                    Record::Entry(key, ends.into()),
+                ]);
+            }
+            _ => short.extend_from_slice(run),
+        }
+    }
+    short
 }
 
 fn without_lost_ranges(short: Vec<Record>) -> Vec<Record> {
@@ -84,6 +111,7 @@ fn without_lost_ranges(short: Vec<Record>) -> Vec<Record> {
                 records.pop();
                 records.extend((first..=last).map(Record::Lost));
             }
+            (_, Record::Entry(key, _)) if key.is_of_lost_run() => {}
             (_, record) => records.push(record),
         }
     }

@@ -54,6 +54,9 @@ via!(Table, u8, |it| *it as u8, |number| Self::ALL.get(usize::from(number)).copi
 /// See [`Table::Segments`].
 pub const HAS_LATER_COPIES: [u8; 32] = [1; 32];
 
+/// In [`Table::Segments`], the slot of the entries whose values are the first and the last of a run of lost segments.
+pub const LOST_RUNS: Slot = Slot(u64::MAX);
+
 pub const ALL_SLOTS: RangeInclusive<Slot> = Slot(0)..=Slot(u64::MAX);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -67,6 +70,10 @@ pub struct Key {
 fields!(Key: table, slot, lane, id);
 
 impl Key {
+    pub fn is_of_lost_run(&self) -> bool {
+        (self.table, self.slot) == (Table::Segments, LOST_RUNS)
+    }
+
     pub fn in_lane(self, lane: Lane) -> Self {
         Self { lane: lane.0, ..self }
     }

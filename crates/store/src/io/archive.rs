@@ -58,6 +58,12 @@ pub trait Archive: Debug + Send + Sync {
         Err(io::Error::new(io::ErrorKind::Unsupported, "it does not implement `Archive::list`"))
     }
 
+    /// Fails if the directories on the way to `name` would keep this user from storing it. It makes none of them, since
+    /// they would belong to whoever runs `kestrel doctor`, which alone calls this.
+    fn check_access(&self, _name: &str) -> io::Result<()> {
+        Ok(())
+    }
+
     /// If the archive's location can come to lead elsewhere, as a mount point can, this returns a
     /// handle that stays with whatever is there now. The store makes a series of calls through the
     /// handle, so that the archive whose identity it checks is the one that took the blocks.

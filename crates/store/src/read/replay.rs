@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use crate::error::{Error, Result};
 use crate::format::checkpoint::Checkpoint;
 use crate::format::codec::Codec;
-use crate::format::entry::{ALL_SLOTS, Table};
+use crate::format::entry::{ALL_SLOTS, LOST_RUNS, Table};
 use crate::format::epoch::StoredEpoch;
 use crate::format::fold::Unfolder;
 use crate::format::folder::{Folder, INDEX, Name, SEGMENTS};
@@ -94,6 +94,10 @@ impl Replayed {
             .lock()
             .proofs
             .extend(accused.iter().map(|(it, _)| (it.slot, PublicKey(it.id))));
+        let runs = shared.entries(Table::Segments.keys(LOST_RUNS..=LOST_RUNS), Want::ALL);
+        for (first, last) in runs.iter().flatten().filter_map(|it| <(u32, u32)>::decode(&it.1)) {
+            shared.state.lock().lost.extend(first..=last);
+        }
         Ok(Self { shared, end, sealed, tail })
     }
 }

@@ -196,6 +196,7 @@ impl<'a> Replay<'a> {
         }
         match record {
             Record::Archived(archived) => self.note_move(archived),
+            Record::Entry(key, _) if key.is_of_lost_run() => {}
             Record::Lost(number) => self.check_object(number)?,
             Record::Block(it) | Record::Mended(it)
                 if self.is_worse(Link { info: it.info, frame })? => {}

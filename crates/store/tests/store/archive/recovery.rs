@@ -458,3 +458,18 @@ fn a_segment_that_is_put_back_replaces_its_stand_in_in_the_archive() {
     assert!(!found.is_local(&blocks[3]));
     found.restart_on(found.frail.image()).assert_reads(&blocks);
 }
+
+// Bug 1392.
+#[test]
+#[should_panic(expected = "NotHeld")]
+fn a_freed_fork_whose_segment_never_moved_is_not_held_although_the_later_segments_are_lost() {
+    let blocks = history();
+    let (mut rig, fork) = (Rig::holding(&blocks[..5]), Block::new(7, Some(&blocks[4]), SET));
+    apply(&mut rig.frail.store, &fork.writes());
+    blocks[5..].iter().for_each(|it| apply(&mut rig.frail.store, &it.writes()));
+    apply(&mut rig.frail.store, &[Write::Drop(vec![Dropped::Pruned(fork.info.block)])]);
+    let last = rig.reader.locate(blocks[20].info.block).unwrap().remove(0).0;
+    let keeps = |file: &Path| file.starts_with("/data/segments") && file <= last.as_path();
+    let found = rig.restart_on(recover_with(&rig, &rig.archive, keeps).unwrap());
+    assert!(matches!(found.read(&fork), Err(Error::NotHeld(_))));
+}

@@ -125,3 +125,11 @@ fn an_epoch_that_is_forgotten_during_the_check_is_no_flaw_although_one_look_at_t
         assert!(!matches!(flaws[..], [Flaw::LostRecords(_)]), "{nth}: {flaws:?}");
     }
 }
+
+// Bug 1344.
+#[test]
+fn an_archive_that_the_node_would_refuse_is_a_flaw_although_every_object_is_sound() {
+    let rig = after_pruned_forks();
+    rig.archive.shelf().objects.remove("identity").unwrap();
+    assert!(matches!(rig.flaws()[..], [Flaw::Unreadable(Error::WrongArchive(_))]));
+}
