@@ -1,12 +1,13 @@
-# 1301. A handover leaves a `Publish` open (open)
+# 1301. A handover left a `Publish` open
 
-**Seen** on real processes, by an independent test of the core. A validator's data disk hangs after it has sent a block, and the operator hands over to a spare.
-The `Publish` was still open 32 s later, and no `publish_failed` had come. Without the handover, it fails after the promised 13 s.
+**Seen** on real processes, by an independent test of the core. A validator's data disk hung after it had sent a block, and the operator handed over. The `Publish` never ended.
 
-**Cause.** `Ledger::fail_unless_stored` (`crates/ledger/src/ledger/timers.rs`) forgets a block in silence if the node's key does not lead its slot.
-A host that has handed over runs under a standby key, so that holds for all its blocks.
-By the code, `Leader::follow_clock` and `Leader::forget_before` lose the deadline too, since they discard the sent blocks that `drop_slots` returns. That was not tried.
+**Cause.** The ledger forgets a sent block if the node's key does not lead its slot. A host that has handed over runs under a standby key, which leads none.
 
-**Fix.** None yet.
+**Fix.** That rule holds only while the node has a member's key.
 
-**Test.** `just bugs -k 1301` is expected to fail.
+**Test.** `a_publisher_gets_an_end_although_its_host_hands_over_while_the_disk_hangs`, and `just bugs -k 1301`.
+
+**Cost.** None.
+
+**A lead.** By the code, `Leader::follow_clock` and `Leader::forget_before` lose the deadline too, since they discard the sent blocks that `drop_slots` returns. That has not been tried.

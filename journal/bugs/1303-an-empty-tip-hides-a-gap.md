@@ -1,12 +1,11 @@
-# 1303. An empty tip hides a gap (open)
+# 1303. An empty tip hid a gap
 
-**Seen** on real processes, by an independent test of the core. A subscriber has seen a root in lane 0, and none in lane 1. Its node is wiped, and starts from a later cut.
-The subscriber resumes with `from_cut`, and lane 1's first two roots are left out with no error. If it had seen a root in that lane, it gets `OUT_OF_RANGE`.
-It shows only if no other lane has a gap.
+**Seen** on real processes, by an independent test of the core. A subscriber had seen a root in lane 0, and none in lane 1. Its node was wiped, and started from a later cut. Lane 1's first roots were left out with no error.
 
-**Cause.** `Transport::subscribe_from_cut` (`crates/node/src/transport.rs`) sets `has_seen_root` for each lane by itself. So an empty tip accepts any start,
-although the other tips show that the subscriber has followed the chain.
+**Cause.** Each empty tip accepted any start, although the other tips showed that the subscriber had followed the chain.
 
-**Fix.** None yet.
+**Fix.** A cut with any tip is owed every later root in all lanes.
 
-**Test.** `just bugs -k 1303` is expected to fail.
+**Test.** `a_subscriber_that_resumes_from_a_cut_is_told_of_a_gap_in_a_lane_where_it_has_seen_no_root`, and `just bugs -k 1303`.
+
+**Cost.** At a late joiner, a subscriber that is cut off between the lanes' first roots gets `OUT_OF_RANGE`, and must subscribe from slot 0 again.

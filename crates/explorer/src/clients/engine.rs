@@ -213,7 +213,16 @@ pub async fn subscribe(client: &Client) {
 
 /// Has a subscriber follow the chain from the node's `start`, since damage has taken the blocks after its root.
 fn start_anew(client: &Client, start: BlockRef) -> Checked {
-    let client = client.in_lane_of(start.slot);
+    let own = client.in_lane_of(start.slot);
+    if own.subscriber().root.is_none() {
+        // It has seen roots only in other lanes, and accepts the node's start by resuming from none.
+        let seen =
+            client.in_each_lane().filter_map(|it| std::mem::take(&mut *it.subscriber()).root);
+        let has_gap = seen.count() > 0 && own.ledger().parent(start).is_some();
+        require!(has_gap, "ends a subscription", "before {start}");
+        return Ok(());
+    }
+    let client = own;
     let seen = std::mem::take(&mut *client.subscriber()).root;
     let has_gap = seen.is_some() && seen < client.ledger().parent(start);
     require!(

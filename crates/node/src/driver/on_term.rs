@@ -43,7 +43,8 @@ impl<H: Host> Core<H> {
     }
 
     fn enter_term(&mut self, term: Term, warrant: Warrant, gives_floor: bool) -> Result<(), Error> {
-        if self.signing.tenure.enter(self.now, term, warrant)? {
+        let times = (self.now, self.wall_time());
+        if self.signing.tenure.enter(times, term, warrant)? {
             self.follow_term(term, !matches!(warrant, Warrant::Signer));
         }
         // When a takeover is repeated, the signer's floor is above the block that this node is publishing.
@@ -55,10 +56,11 @@ impl<H: Host> Core<H> {
 
     fn hand_over(&mut self, bid: Claim) -> Result<Claim, Error> {
         let floor = self.successors_floor();
-        let made_at = self.now - (self.wall_time() - bid.made_at);
+        let wall_time = self.wall_time();
+        let made_at = self.now - (wall_time - bid.made_at);
         let tenure = &mut self.signing.tenure;
         let before = tenure.term();
-        let outcome = tenure.hand_over(bid, made_at, floor);
+        let outcome = tenure.hand_over(bid, made_at, wall_time, floor);
         if let Some(term) = tenure.term().filter(|&it| Some(it) != before) {
             self.follow_term(term, true);
         }

@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read};
 use std::path::PathBuf;
 
-use kestrel_protocol::Term;
+use kestrel_protocol::{Term, Time};
 use kestrel_shred::{PublicKey, Slot};
 
 use super::TakeoverError;
@@ -23,11 +23,13 @@ pub(super) struct Memory {
     pub(super) term: Option<Term>,
     /// Whether a later term may have begun, so that the host stands by even if `term` names it.
     pub(super) is_in_doubt: bool,
+    /// The wall time at which the host learned of `term`, if it knows that.
+    pub(super) learned_at: Option<Time>,
 }
 
 impl Memory {
     pub(super) fn new(term: Option<Term>, is_in_doubt: bool) -> Self {
-        Self { id: u64::from_le_bytes(random()).max(1), term, is_in_doubt }
+        Self { id: u64::from_le_bytes(random()).max(1), term, is_in_doubt, learned_at: None }
     }
 
     /// Whether it shows any takeover, and so must not be lost.
@@ -36,10 +38,11 @@ impl Memory {
     }
 
     fn to_text(self, stamp: &str) -> String {
-        let Self { id, term, is_in_doubt } = self;
+        let Self { id, term, is_in_doubt, learned_at } = self;
+        let learned = learned_at.map(|at| format!("learned-at {}\n", at.0)).unwrap_or_default();
         let term = term.map(|it| format!("{} {} {}", it.number, it.holder, it.floor.0));
         let term = term.as_deref().unwrap_or("none");
-        format!("stamp {stamp}\nid {id}\nin-doubt {is_in_doubt}\nterm {term}\n")
+        format!("stamp {stamp}\nid {id}\nin-doubt {is_in_doubt}\n{learned}term {term}\n")
     }
 
     fn parse(text: &str) -> Option<(Self, &str)> {
@@ -56,7 +59,14 @@ impl Memory {
             }),
             _ => return None,
         };
-        Some((Self { id: id.parse().ok()?, term, is_in_doubt: doubt.parse().ok()? }, stamp))
+        let learned_at = match *rest {
+            ["learned-at", at, ..] => Some(Time(at.parse().ok()?)),
+            _ => None,
+        };
+        Some((
+            Self { id: id.parse().ok()?, term, is_in_doubt: doubt.parse().ok()?, learned_at },
+            stamp,
+        ))
     }
 }
 

@@ -124,7 +124,8 @@ impl Tenure {
         let number = seen.saturating_add((!self.is_validator()).into());
         let memory = self.memory.id;
         let term = Term { number, holder, floor: self.seen_floor };
-        Ok(Claim { term, seen, made_at, memory, process, is_handed_over: false })
+        let seen_at = self.memory.learned_at.unwrap_or(Time::NEVER);
+        Ok(Claim { term, seen, seen_at, made_at, memory, process, is_handed_over: false })
     }
 
     /// Begins a term for the spare that has made `bid` at the monotonic time `made_at`, or repeats the answer that
@@ -133,6 +134,7 @@ impl Tenure {
         &mut self,
         bid: Claim,
         made_at: Time,
+        wall_time: Time,
         floor: Result<Slot, Error>,
     ) -> Result<Claim, Error> {
         if !self.is_validator() {
@@ -140,7 +142,8 @@ impl Tenure {
             let term = self.term().filter(is_owed).ok_or(TakeoverError::StandsBy)?;
             return Ok(Claim { term, process: 0, is_handed_over: true, ..bid });
         }
-        if bid.seen > self.number() {
+        // A host that is forced numbers its term after the last that it knows, so a higher one may be older.
+        if bid.seen > self.number() && Some(bid.seen_at) >= self.memory.learned_at {
             return Err(TakeoverError::Outdated(bid.seen).into());
         }
         // Without a signer, nothing tells a spare of the terms of others. So only its age shows that a bid is stale.
@@ -148,8 +151,9 @@ impl Tenure {
             return Err(TakeoverError::Overtaken(known).into());
         }
         let floor = floor?;
-        let term = Term { number: self.number().saturating_add(1), floor, ..bid.term };
-        self.remember(Memory { term: Some(term), ..self.memory });
+        let term =
+            Term { number: self.number().max(bid.seen).saturating_add(1), floor, ..bid.term };
+        self.remember(Memory { term: Some(term), learned_at: Some(wall_time), ..self.memory });
         Ok(Claim { term, is_handed_over: true, ..bid })
     }
 
@@ -172,7 +176,7 @@ impl Tenure {
     /// Goes by `term` from `now` on, and returns whether that changes anything.
     pub(crate) fn enter(
         &mut self,
-        now: Time,
+        (now, wall_time): (Time, Time),
         term: Term,
         warrant: Warrant,
     ) -> Result<bool, TakeoverError> {
@@ -181,7 +185,9 @@ impl Tenure {
         if self.knows(term) && !before.is_in_doubt {
             return Ok(false);
         }
-        self.remember(Memory { term: Some(term), is_in_doubt: false, ..before });
+        // A term that is only confirmed has not begun now.
+        let learned_at = if self.knows(term) { before.learned_at } else { Some(wall_time) };
+        self.remember(Memory { term: Some(term), is_in_doubt: false, learned_at, ..before });
         self.since = now;
         Ok(true)
     }

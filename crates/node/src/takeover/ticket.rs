@@ -15,6 +15,8 @@ pub(crate) struct Claim {
     pub(crate) term: Term,
     /// The number of the latest term that the spare knew when it bid, or 0.
     pub(crate) seen: u64,
+    /// When it learned of that term by its wall clock, or [`Time::NEVER`] if it cannot tell.
+    pub(crate) seen_at: Time,
     /// When it bid, by its wall clock.
     pub(crate) made_at: Time,
     /// The id of the spare's memory, or 0 if it could not store that.
@@ -31,9 +33,17 @@ impl HostKeys {
     }
 
     pub(super) fn write(&self, claim: Claim) -> Ticket {
-        let Claim { term, seen, made_at, memory, process, is_handed_over } = claim;
-        let words =
-            [term.number, term.floor.0, seen, made_at.0, memory, process, is_handed_over.into()];
+        let Claim { term, seen, seen_at, made_at, memory, process, is_handed_over } = claim;
+        let words = [
+            term.number,
+            term.floor.0,
+            seen,
+            seen_at.0,
+            made_at.0,
+            memory,
+            process,
+            is_handed_over.into(),
+        ];
         let fields = [&term.holder.0, words.map(u64::to_le_bytes).as_flattened()].concat();
         let signature = self.validator.transport_key.sign(&self.signed_part(&fields));
         Ticket([&fields[..], &signature].concat())
@@ -43,11 +53,11 @@ impl HostKeys {
         let (fields, signature) = ticket.0.split_last_chunk()?;
         self.validator.transport_key.public().verify(&self.signed_part(fields), signature).ok()?;
         let (&holder, words) = fields.split_first_chunk()?;
-        let words: [[u8; 8]; 7] = words.as_chunks().0.try_into().ok()?;
-        let [number, floor, seen, made_at, memory, process, is_handed_over] =
+        let words: [[u8; 8]; 8] = words.as_chunks().0.try_into().ok()?;
+        let [number, floor, seen, seen_at, made_at, memory, process, is_handed_over] =
             words.map(u64::from_le_bytes);
         let term = Term { number, holder: PublicKey(holder), floor: Slot(floor) };
         let (made_at, is_handed_over) = (Time(made_at), is_handed_over == 1);
-        Some(Claim { term, seen, made_at, memory, process, is_handed_over })
+        Some(Claim { term, seen, seen_at: Time(seen_at), made_at, memory, process, is_handed_over })
     }
 }

@@ -441,6 +441,42 @@ fn a_host_that_has_signed_a_slot_of_the_far_future_does_not_hand_over_to_silence
     });
 }
 
+// Bug 1349.
+#[test]
+fn a_forced_host_hands_over_to_a_spare_that_knows_a_higher_term_only_if_that_is_older() {
+    for is_forced_last in [true, false] {
+        run(async {
+            let hosts = Hosts::start(1).await?;
+            let Hosts { old, spare, rig, .. } = &hosts;
+            let third = start(config(rig, SPARE + 1)).await?;
+            let force = async |node: &Node| node.force_take_over(&node.bid().await?, Slot(0)).await;
+            old.shutdown().await;
+            if !is_forced_last {
+                force(&third).await?;
+                third.shutdown().await;
+            }
+            force(spare).await?;
+            let mut failback = config(rig, 0);
+            failback.spare_key = Some(generate_key());
+            let first = start(failback).await?;
+            spare.hand_over(&first.bid().await?).await?;
+            first.shutdown().await;
+            if is_forced_last {
+                assert_eq!(force(&third).await?.number, 1);
+            }
+
+            let third = hosts.restart(&third, SPARE + 1).await?;
+            third.allow_signing_from(Slot(0)).await?;
+            let answer = third.hand_over(&spare.bid().await?).await;
+            match is_forced_last {
+                true => assert_eq!(spare.take_over(&answer?).await?.number, 3),
+                false => assert_eq!(answer, Err(TakeoverError::Outdated(2).into())),
+            }
+            Ok(())
+        });
+    }
+}
+
 // Bug 1347.
 #[test]
 fn a_term_from_a_release_that_kept_no_record_does_not_count_in_a_restored_folder() {

@@ -132,6 +132,34 @@ fn a_subscriber_is_told_of_that_gap_also_if_the_start_comes_after_it_has_subscri
     }
 }
 
+// Bugs 1303 and 1325.
+#[test]
+fn a_subscriber_that_resumes_from_a_cut_is_told_of_a_gap_in_a_lane_where_it_has_seen_no_root() {
+    for has_gap in [false, true] {
+        let (_rig, node) = under_consensus(2);
+        run(async {
+            node.allow_signing_from(Slot(0)).await?;
+            let publish = async |lane, slot, parent| {
+                let own = node.lane(Lane(lane))?;
+                open(&own, [slot]).await?;
+                own.publish(Slot(slot), parent, vec![1]).await
+            };
+            let unseen = if has_gap { Some(publish(1, 0, None).await?) } else { None };
+            let (seen, start) = (publish(0, 1, None).await?, publish(1, 2, unseen).await?);
+            let resume = async || node.subscribe_from_cut(&[Some(seen.id), None]).await;
+            let early = resume().await?;
+            node.start_from_cut(&[Some(seen.id), Some(start.id)]).await?;
+            let gap = has_gap.then_some(Error::BeforeStart { slot: Slot(0), start });
+            for mut events in [early, resume().await?] {
+                assert_eq!(until(&mut events, &Event::Rooted(start)).await.err(), gap);
+            }
+            until(&mut node.subscribe_from_cut(&[None, None]).await?, &Event::Rooted(start))
+                .await?;
+            Ok(())
+        });
+    }
+}
+
 // Bug 721.
 #[test]
 fn the_lanes_of_a_replay_take_turns() {
