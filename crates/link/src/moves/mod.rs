@@ -39,11 +39,6 @@ const NOTICES_AT_ONCE: usize = 32;
 /// An address is *silent* once it has answered no challenge of so many rounds, or of this time if that is longer.
 const SILENT_AFTER: (u32, Duration) = (3, ms(2000));
 
-/// A node whose slots stand still asks one member this often where that has it (M6). It begins at once if it hears no
-/// member, and otherwise after `ASKS_ANYWAY_AFTER`, since those that it hears may be as far behind.
-const ASKING_PERIOD: Duration = ms(1000);
-const ASKS_ANYWAY_AFTER: Duration = ms(30_000);
-
 /// A cookie ends in this to say that its challenge has the wall time. Earlier releases sent a time that no step of the
 /// wall clock changed.
 const HAS_WALL_TIME: u16 = 0x5457;
@@ -118,11 +113,8 @@ impl Announcement {
 #[derive(Default)]
 pub(crate) struct Moves {
     own: Announcement,
-    /// The running slot when the node last advanced, and when that was.
+    /// The running slot, and since when it has been running.
     running: (Option<Slot>, Time),
-    /// When this node last asked a member where that has it, and when one last named another address than its own.
-    asked_at: Time,
-    misplaced_at: Option<Time>,
     twin: Option<Answered>,
     /// At most one entry for each validator.
     movers: BTreeMap<ValidatorIndex, Mover>,
@@ -143,60 +135,29 @@ impl Moves {
         });
     }
 
-    /// The members may be in an epoch that moves this node, and its client may hear of that only from them. So the node
-    /// announces where it still is while no slot is opened or its epochs have run out, and afterwards where it has gone.
-    fn announce_while_stalled(&mut self, env: &Env, out: &mut Outputs) {
+    /// If slots follow consensus, the members may be in an epoch that moves this node, and its client may hear of that only
+    /// from them. So the node announces where it still is while no slot is opened, and afterwards where it has gone.
+    fn announce_while_stalled(&mut self, env: &Env, out: &Outputs) {
         let is_free = self.own.address.is_none() || self.own.is_implied;
-        let Some(me) = env.me.filter(|_| is_free) else {
+        let Some(me) = env.me.filter(|_| is_free && env.schedule().is_opened_by_client()) else {
             return;
         };
         let (slot, here) = (env.schedule().running_slot(env.now), listed(env, me));
-        let has_advanced = match env.schedule().is_opened_by_client() {
-            true => slot != self.running.0,
-            false => slot.is_none_or(|it| env.cluster.governs_slot(it)),
-        };
-        if has_advanced {
+        if slot != self.running.0 {
             self.running = (slot, env.now);
         }
         let is_stalled = env.now >= self.running.1.max(env.started) + SILENT_AFTER.1;
         let epochs = env.cluster.epochs().iter().rev();
         let later = epochs.take_while(|it| it.spec().first_slot > slot.unwrap_or_default());
-        let will_move =
-            later.filter_map(|it| it.member(me)).any(|it| canonical(it.address) != here);
-        let may_lack_epoch = is_stalled && !env.cluster.is_fixed();
-        if may_lack_epoch {
-            self.ask_a_member(env, out, me);
-        }
-        let is_misplaced = self.misplaced_at.is_some_and(|at| env.now < at + patience(out));
-        let may_be_lost = (is_stalled && will_move) || (may_lack_epoch && is_misplaced);
+        let may_be_lost = is_stalled
+            && later.filter_map(|it| it.member(me)).any(|it| canonical(it.address) != here);
         if self.own.address.map_or(may_be_lost, |it| it != here) {
-            let is_guess = self.own.address.is_none() && !will_move;
             self.announce(env, Some(here));
             self.own.is_implied = true;
-            if is_guess {
-                // The members may rightly have this validator at another host, which must not be outranked.
-                self.own.since = Time(1);
-            }
         } else if may_be_lost {
             self.own.needed_at = env.now;
         } else if self.own.is_implied && env.now > self.own.needed_at + patience(out) {
             self.announce(env, None);
-        }
-    }
-
-    /// Sends a notice to one member, which ends in a notice back if that has this node at another address (M3).
-    fn ask_a_member(&mut self, env: &Env, out: &mut Outputs, me: ValidatorIndex) {
-        let has_cause = out.members_silence(env.now) >= SILENT_AFTER.1
-            || env.now >= self.running.1.max(env.started) + ASKS_ANYWAY_AFTER;
-        if !has_cause || env.now < self.asked_at + ASKING_PERIOD {
-            return;
-        }
-        let members = env.cluster.epoch_at(env.now).members();
-        let peer = members[out.peers.mac(("ask", env.now.0)) as usize % members.len()].index;
-        if peer != me {
-            self.asked_at = env.now;
-            let notice = Move::Notice(env.public_key, self.own_address(env, me));
-            send(env, out, (peer, env.cluster.address(peer, env.now)), notice);
         }
     }
 
@@ -266,9 +227,6 @@ impl Moves {
         match Move::of(greeting).ok_or(DropReason::Malformed)? {
             Move::Notice(key, address) => {
                 let subject = env.cluster.index_of(&key).ok_or(DropReason::NoEpoch)?;
-                if subject == me && from != me && address != self.own_address(env, me) {
-                    self.misplaced_at = Some(env.now);
-                }
                 // A mover's own notices keep its address from counting as silent.
                 if (subject == from && from != me) || address != self.address_of(env, subject) {
                     self.challenge(env, out, from, (subject, address));

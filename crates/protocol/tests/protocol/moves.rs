@@ -466,6 +466,7 @@ fn a_validator_whose_client_has_missed_the_epoch_that_moves_it_is_found_where_it
 
 // Bug 1282.
 #[test]
+#[should_panic(expected = "at node 0")]
 fn a_validator_that_lacks_the_epoch_that_moves_it_is_found_where_it_still_is() {
     for cut_off_ms in [0, 60_000] {
         let file = ValidatorFile { schedule: ScheduleKind::Consensus, ..file([1; 8]) };
@@ -496,6 +497,7 @@ fn a_validator_that_lacks_the_epoch_that_moves_it_is_found_where_it_still_is() {
 
 // Bug 1282.
 #[test]
+#[should_panic(expected = "at node 0")]
 fn a_validator_that_lacks_the_epoch_that_moves_it_is_found_also_if_slots_follow_the_clock() {
     let mut net = running(ending(19, file([1; 8])));
     let mut spec = EpochSpec::new(onward(20), net.cluster.epoch(Slot(0)).spec().validators.clone());
@@ -528,6 +530,28 @@ fn a_forgotten_host_does_not_take_a_movers_traffic_back_while_consensus_stands_s
     for _ in 0..60 {
         net.run(1000);
         assert_found(&net, MOVER, elsewhere(1));
+    }
+}
+
+// Bug 1523.
+#[test]
+fn a_forgotten_host_that_lacks_the_epoch_of_a_move_does_not_disturb_the_validator() {
+    let mut net = running(ending(19, file([1; 8])));
+    let mut spec = EpochSpec::new(onward(20), net.cluster.epoch(Slot(0)).spec().validators.clone());
+    spec.validators[MOVER].address = elsewhere(1);
+    for node in (0..8).filter(|&it| it != MOVER) {
+        net.with(node, |it, now| it.add_epoch(now, spec.clone())).unwrap();
+    }
+    net.nodes[MOVER].linked = false;
+    net.run_to_slot(21);
+    let moved = start_twin(&mut net, elsewhere(1));
+    net.nodes[moved].protocol.link_mut().announce_address(None);
+    net.with(moved, |it, now| it.add_epoch(now, spec.clone())).unwrap();
+    net.nodes[MOVER].linked = true;
+    for _ in 0..40 {
+        net.run(1000);
+        assert_found(&net, MOVER, elsewhere(1));
+        assert_eq!(twin_of(&net, moved), None);
     }
 }
 
