@@ -258,19 +258,25 @@ impl Transport {
     pub async fn subscribe(&self, from: Option<Slot>) -> Result<Subscription, Error> {
         let has_seen_root = from > Some(Slot(0));
         let places = from.into_iter().flat_map(|slot| self.view.places(slot));
-        let from = places.map(|from| Resume { from, has_seen_root }).collect();
+        let from = places
+            .map(|from| Resume { from, has_seen_root, has_followed: has_seen_root })
+            .collect();
         self.mailer().call(|reply| Command::Subscribe(self.view, from, reply)).await
     }
 
     /// Like [`Self::subscribe`], but replays each lane from its own tip in `cut`. Resume with the last root that
-    /// you saw in each lane, and `None` for a lane in which you saw none.
+    /// you saw in each lane, and `None` for a lane in which you saw none. Only a cut without any tip accepts any start.
     pub async fn subscribe_from_cut(&self, cut: &[Option<BlockId>]) -> Result<Subscription, Error> {
         let cut = blocks_of(cut);
         RootError::check_cut(self.lanes(), &cut).map_err(|it| it.in_slots(self.lanes()))?;
         let first = |lane: Lane| {
             let tip = cut[usize::from(lane.0)];
             let from = tip.map_or(self.lanes().place(Slot(0), lane), |tip| tip.slot);
-            Resume { from, has_seen_root: tip.is_some() }
+            Resume {
+                from,
+                has_seen_root: tip.is_some(),
+                has_followed: cut.iter().any(Option::is_some),
+            }
         };
         let from = self.view.shown().map(first).collect();
         self.mailer().call(|reply| Command::Subscribe(self.view, from, reply)).await

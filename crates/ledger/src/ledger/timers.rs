@@ -97,8 +97,9 @@ impl Ledger {
         block: BlockRef,
         since: Time,
     ) {
-        let is_lacking =
-            self.forks.lacks(block) && !link.env.is_usurper(block.slot, link.env.public_key);
+        // A host that has handed over runs under a key that is no member's, and has not signed the block.
+        let is_void = link.env.me.is_some() && link.env.is_usurper(block.slot, link.env.public_key);
+        let is_lacking = self.forks.lacks(block) && !is_void;
         let mut writing = broadcast.ingest.assembly.blocks_being_written(|it| it == block);
         let awaits_disk = self.finality.is_closing(block.slot) || writing.next().is_some();
         let is_overdue = link.env.now - since.max(link.env.awake_since) >= STORE_PATIENCE;

@@ -22,7 +22,7 @@ pub(super) struct ComingStarts(Vec<Unstarted>);
 
 impl ComingStarts {
     pub(super) fn new(protocol: &Protocol, places: &[Resume]) -> Self {
-        let all = places.iter().filter(|it| it.has_seen_root).map(|&resume| Unstarted {
+        let all = places.iter().filter(|it| it.has_followed).map(|&resume| Unstarted {
             lane: protocol.cluster().lanes().lane_of(resume.from),
             resume,
             adjoining: BTreeSet::new(),

@@ -30,8 +30,10 @@ use crate::error::Error;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Resume {
     pub(crate) from: Slot,
-    /// Whether the subscriber has followed the chain up to there, so that a later start leaves it a gap.
+    /// Whether the subscriber has seen a root there.
     pub(crate) has_seen_root: bool,
+    /// Whether it has followed the chain, if only in another lane, so that a later start leaves it a gap.
+    pub(crate) has_followed: bool,
 }
 
 impl Resume {
@@ -42,7 +44,7 @@ impl Resume {
 
     /// Whether a chain that begins with `start` lacks a root that the subscriber is owed.
     fn has_gap_before(self, start: &BlockInfo) -> bool {
-        self.has_seen_root && start.parent.is_some_and(|it| it.slot > self.from)
+        self.has_followed && start.parent.is_some_and(|it| !self.has_passed(it.slot))
     }
 }
 
