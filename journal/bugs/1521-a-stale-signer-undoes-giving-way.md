@@ -1,7 +1,9 @@
-# Bug 1521: a stale signer undoes giving way (open)
+# Bug 1521: a stale signer undid giving way
 
-- **Found by** an independent test of the fixes of signing.
-- **Seen:** A spare with a signer was down while a host that signs by itself was forced. It came back, heard its successor and stood by. After a restart, with no path between the hosts, it signed again, and the peer got a proof.
-- **Cause:** Having heard a later term is recorded as the same doubt as a restored record, and a signer's report of the earlier term clears that.
-- **Fix:** None yet.
-- **Test:** `just bugs -k 1521` is expected to fail.
+- **Found by** an independent test of the fixes of signing, on real processes.
+- **Seen:** A spare had heard its forced successor, which signs by itself, and stood by. After a restart it signed again.
+- **Cause:** That was recorded as the same doubt as a restored record, which a signer's report of the term clears.
+- **Fix:** The record says that the host has given way. Only a takeover or another term ends that.
+- **Test:** `a_signer_that_knows_only_the_earlier_term_does_not_undo_giving_way`, and `just bugs -k 1521`.
+- **Cost:** A spare that has given way to a thief of its transport key (735) needs a `take-over`.
+- **Limit:** The data folder has only the doubt. So a host whose record is lost or cannot be written still goes by its signer.

@@ -129,7 +129,7 @@ pub use signer::{Fencing, PendingSignature, Signer};
 pub use stamp::{replace_stamped, stamp_of};
 pub use stats::{DiskStats, Histogram, HistoryStats, NetworkStats, OutcomeStats, Stats};
 pub use status::{Fork, Forks, LaneStatus, Status, UNSERVED_ADVICE};
-pub use takeover::{TakeoverError, Ticket};
+pub use takeover::{TakeoverError, Ticket, mark_if_copied};
 pub use transport::Transport;
 
 /// Compiles and runs the README's example with the documentation tests.

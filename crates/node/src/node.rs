@@ -104,6 +104,9 @@ impl Node {
         config: &Config,
         progress: impl FnMut(usize, usize),
     ) -> Result<RecoveryReport, StartError> {
+        if config.disk.is_none() {
+            crate::mark_if_copied(config.folder()?);
+        }
         let mut recovery = Recovery::open(config.disk(), config.folder()?)?;
         crate::open::check_cluster(config, recovery.cluster())?;
         if let Some(history) = &config.history {

@@ -13,7 +13,7 @@ use crate::client::numbering::blocks_of;
 use crate::config::{Config, Start, StartCut};
 use crate::error::{Error, StartError};
 use crate::files::sync_file_system;
-use crate::takeover::{HostKeys, Tenure, Trace, was_written_here};
+use crate::takeover::{HostKeys, Tenure, Trace, mark_if_copied};
 
 /// A node that has no socket or threads yet.
 pub(crate) struct Opened {
@@ -41,7 +41,7 @@ pub(crate) fn open(
         })?;
     }
     // Opening the folder writes to it.
-    let is_original = config.disk.is_some() || was_written_here(data_dir);
+    let is_original = config.disk.is_some() || !mark_if_copied(data_dir);
     let (mut store, recovered) = Store::open_on(config.disk(), data_dir, config.cluster.id())?;
     check_folder(config, &store.reader())?;
     store.set_cache_bytes(config.cache_bytes);
@@ -98,8 +98,9 @@ fn resume_tenure(
         logged = Trace::default();
         protocol.ignore_stored_term();
     }
-    // The host may have handed over since a copy was made.
-    let needs_record = logged.needs_record || (logged.term.is_some() && !is_original);
+    // The host may have handed over since a copy was made. A term that names its validator has a record or a signer.
+    let needs_record =
+        logged.needs_record || (logged.term.is_some() && stored.term_of.is_none() && !is_original);
     let tenure = Tenure::open(config, host, Trace { needs_record, ..logged }, now);
     protocol.change_keys(now, tenure.keys());
 

@@ -188,7 +188,7 @@ impl Signing {
         let term_reports = Arc::downgrade(&mailer);
         if config.folder().is_ok() {
             signer.report_terms(Box::new(move |term| {
-                let (warrant, reply) = (Warrant::Signer, Reply::new().0);
+                let (warrant, reply) = (Warrant::Report, Reply::new().0);
                 let enter = TermCommand::Enter { term, warrant, gives_floor: false, reply };
                 mailer.send_now(LedgerCommand::Term(enter).into())
             }));

@@ -442,6 +442,43 @@ async fn a_record_does_not_fence_a_host_with_another_signer_to_which_its_own_has
     hosts.publish(SPARE, 6).await;
 }
 
+// Bug 1520.
+#[tokio::test]
+async fn a_signer_does_not_finish_an_interrupted_handover_unasked() {
+    let hosts = Hosts::launch(1, true).await;
+    hosts.stop_signer(SPARE).await;
+    let bid = hosts.client(SPARE).await.bid().await.unwrap();
+    hosts.client(OLD).await.hand_over(bid).await.unwrap();
+    hosts.until(OTHER, |status| status.term.is_some()).await;
+    hosts.start_signer(SPARE).await;
+    hosts.assert_refuses(SPARE, 1, "stands by").await;
+    hosts.at(SPARE, "take-over --from node-0/node.toml").says(0, "in term 1");
+    hosts.publish(SPARE, 2).await;
+}
+
+// Bug 1521.
+#[tokio::test]
+async fn a_signer_that_knows_only_the_earlier_term_does_not_undo_giving_way() {
+    let hosts = Hosts::launch(1, true).await;
+    hosts.kill(OLD);
+    hosts.at(SPARE, "take-over").says(0, "in term 1");
+    hosts.until(OTHER, |status| status.term.is_some()).await;
+    hosts.copy_key("far", true);
+    hosts.start_signer_in("far", OTHER).await;
+    hosts.at(OTHER, "take-over --force --floor 0").says(0, "in term 2");
+    hosts.until(SPARE, |status| status.stands_by).await;
+    hosts.kill(OTHER);
+    let record = format!("node-3/node.key.terms/{}-{}", hosts.file.cluster, hosts.key());
+    eventually(async || hosts.net.borrow().text(&record).contains("in-doubt true").then_some(()))
+        .await;
+    hosts.kill(SPARE);
+    hosts.start(SPARE).await;
+    hosts.start_signer(SPARE).await;
+    hosts.assert_refuses(SPARE, 6, "stands by").await;
+    hosts.at(SPARE, "take-over --force --floor 7").ok();
+    hosts.sign(SPARE, 7).await.unwrap();
+}
+
 // Bug 1340.
 #[tokio::test]
 async fn a_first_host_that_has_heard_its_successor_stands_by_while_any_of_its_three_folders_is_left()

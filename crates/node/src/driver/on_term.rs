@@ -45,7 +45,7 @@ impl<H: Host> Core<H> {
     fn enter_term(&mut self, term: Term, warrant: Warrant, gives_floor: bool) -> Result<(), Error> {
         let times = (self.now, self.wall_time());
         if self.signing.tenure.enter(times, term, warrant)? {
-            self.follow_term(term, !matches!(warrant, Warrant::Signer));
+            self.follow_term(term, !matches!(warrant, Warrant::Signer | Warrant::Report));
         }
         // When a takeover is repeated, the signer's floor is above the block that this node is publishing.
         if gives_floor && self.protocol.broadcast().signing_floor().is_none() {

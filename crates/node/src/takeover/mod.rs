@@ -16,7 +16,7 @@ mod writer;
 use kestrel_protocol::{NodeKeys, Term};
 use kestrel_shred::{ClusterId, PublicKey, SecretKey, Slot};
 
-pub(crate) use self::origin::was_written_here;
+pub use self::origin::mark_if_copied;
 pub(crate) use self::record::Trace;
 pub(crate) use self::tenure::{Tenure, Warrant};
 pub(crate) use self::ticket::Claim;

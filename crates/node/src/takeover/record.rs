@@ -23,13 +23,21 @@ pub(super) struct Memory {
     pub(super) term: Option<Term>,
     /// Whether a later term may have begun, so that the host stands by even if `term` names it.
     pub(super) is_in_doubt: bool,
+    /// Whether that is because it has heard a host of a later term, which no signer can refute.
+    pub(super) has_given_way: bool,
     /// The wall time at which the host learned of `term`, if it knows that.
     pub(super) learned_at: Option<Time>,
 }
 
 impl Memory {
     pub(super) fn new(term: Option<Term>, is_in_doubt: bool) -> Self {
-        Self { id: u64::from_le_bytes(random()).max(1), term, is_in_doubt, learned_at: None }
+        Self {
+            id: u64::from_le_bytes(random()).max(1),
+            term,
+            is_in_doubt,
+            has_given_way: false,
+            learned_at: None,
+        }
     }
 
     /// Whether it shows any takeover, and so must not be lost.
@@ -38,11 +46,12 @@ impl Memory {
     }
 
     fn to_text(self, stamp: &str) -> String {
-        let Self { id, term, is_in_doubt, learned_at } = self;
+        let Self { id, term, is_in_doubt, has_given_way, learned_at } = self;
+        let given_way = if has_given_way { "given-way\n" } else { "" };
         let learned = learned_at.map(|at| format!("learned-at {}\n", at.0)).unwrap_or_default();
         let term = term.map(|it| format!("{} {} {}", it.number, it.holder, it.floor.0));
         let term = term.as_deref().unwrap_or("none");
-        format!("stamp {stamp}\nid {id}\nin-doubt {is_in_doubt}\n{learned}term {term}\n")
+        format!("stamp {stamp}\nid {id}\nin-doubt {is_in_doubt}\n{learned}{given_way}term {term}\n")
     }
 
     fn parse(text: &str) -> Option<(Self, &str)> {
@@ -64,7 +73,13 @@ impl Memory {
             _ => None,
         };
         Some((
-            Self { id: id.parse().ok()?, term, is_in_doubt: doubt.parse().ok()?, learned_at },
+            Self {
+                id: id.parse().ok()?,
+                term,
+                is_in_doubt: doubt.parse().ok()?,
+                has_given_way: rest.contains(&"given-way"),
+                learned_at,
+            },
             stamp,
         ))
     }
@@ -120,7 +135,10 @@ impl Record {
         let number = |term: Option<Term>| term.map(|it| it.number);
         let kept = match self.read() {
             Ok(Some((kept, true))) => kept,
-            Ok(Some((copy, false))) => Memory::new(copy.term, copy.shows_takeover()),
+            Ok(Some((copy, false))) => Memory {
+                has_given_way: copy.has_given_way,
+                ..Memory::new(copy.term, copy.shows_takeover())
+            },
             Ok(None) => Memory::new(None, false),
             Err(error) => {
                 tracing::warn!(%error, path = ?self.0, "the record of terms cannot be read");

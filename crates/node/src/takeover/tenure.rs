@@ -22,6 +22,8 @@ pub(crate) enum Warrant {
     Bid,
     /// The signer that the hosts share has it as its latest.
     Signer,
+    /// The same, but the signer says so unasked. It knows nothing of a host that signs with another copy of the key.
+    Report,
     /// The old host has handed over to the memory with this id, or the operator says that no other host signs.
     Memory(u64),
     /// Nobody's, which is enough only for the host that is the validator in that term already.
@@ -159,7 +161,7 @@ impl Tenure {
 
     /// Fails unless this host may go by `term`. Of two terms with one number, the signer's counts.
     pub(crate) fn check(&self, term: Term, warrant: Warrant) -> Result<(), TakeoverError> {
-        let wins_tie = self.knows(term) || matches!(warrant, Warrant::Signer);
+        let wins_tie = self.knows(term) || matches!(warrant, Warrant::Signer | Warrant::Report);
         match (self.term(), warrant) {
             (Some(known), _) if (term.number, wins_tie) <= (known.number, false) => {
                 Err(TakeoverError::Overtaken(known))
@@ -182,19 +184,34 @@ impl Tenure {
     ) -> Result<bool, TakeoverError> {
         self.check(term, warrant)?;
         let before = self.memory;
-        if self.knows(term) && !before.is_in_doubt {
+        let is_unasked = matches!(warrant, Warrant::Report) && self.must_ask_for(term);
+        if is_unasked || (self.knows(term) && !before.is_in_doubt) {
             return Ok(false);
         }
         // A term that is only confirmed has not begun now.
         let learned_at = if self.knows(term) { before.learned_at } else { Some(wall_time) };
-        self.remember(Memory { term: Some(term), is_in_doubt: false, learned_at, ..before });
+        self.remember(Memory {
+            term: Some(term),
+            is_in_doubt: false,
+            has_given_way: false,
+            learned_at,
+            ..before
+        });
         self.since = now;
         Ok(true)
+    }
+
+    /// Whether `term` names this host, and another may have been forced since: this one has heard that, or has not finished
+    /// its takeover. Only a takeover then makes it the validator. In the second case its bid is for this very term.
+    fn must_ask_for(&self, term: Term) -> bool {
+        Some(term.holder) == self.host.spare_key()
+            && (term.number == self.number().saturating_add(1)
+                || (self.knows(term) && self.memory.has_given_way))
     }
 
     /// Stands by, also after a restart, since a host of a later term has been heard.
     pub(crate) fn give_way(&mut self) {
         // If this fails it is logged, and the next process has to hear that host again.
-        self.remember(Memory::new(self.term(), true));
+        self.remember(Memory { has_given_way: true, ..Memory::new(self.term(), true) });
     }
 }

@@ -456,8 +456,9 @@ fn a_forced_host_hands_over_to_a_spare_that_knows_a_higher_term_only_if_that_is_
                 third.shutdown().await;
             }
             force(spare).await?;
-            let mut failback = config(rig, 0);
-            failback.spare_key = Some(generate_key());
+            let mut failback = config(rig, SPARE);
+            (failback.spare_key, failback.data_dir) =
+                (Some(generate_key()), rig.config(0).data_dir);
             let first = start(failback).await?;
             spare.hand_over(&first.bid().await?).await?;
             first.shutdown().await;
@@ -480,20 +481,25 @@ fn a_forced_host_hands_over_to_a_spare_that_knows_a_higher_term_only_if_that_is_
 // Bug 1347.
 #[test]
 fn a_term_from_a_release_that_kept_no_record_does_not_count_in_a_restored_folder() {
-    for option in ["-a", "-r"] {
+    for (option, is_written) in [("-a", false), ("-r", false), ("-r", true)] {
         run(async {
             let Hosts { old, spare, rig, peer: _peer } = Hosts::start(1).await?;
             let term = Term { number: 1, holder: spare.spare_key().unwrap(), floor: Slot(0) };
             old.shutdown().await;
             spare.shutdown().await;
             let instructions = Instructions { term: Some(term), ..Instructions::default() };
-            store(&rig, SPARE, &[Write::Instructions(instructions)]);
+            store(&rig, SPARE, &[Write::Instructions(instructions.clone())]);
             let (folder, backup) =
                 (&config(&rig, SPARE).data_dir, rig.folder.path().join("backup"));
             std::fs::rename(folder, &backup).unwrap();
             let copied =
                 std::process::Command::new("cp").arg(option).args([&backup, folder]).status();
             assert!(copied.unwrap().success());
+            // Bug 1522. Whatever writes to the folder first must not make it look like the original.
+            if is_written {
+                assert!(kestrel_node::mark_if_copied(folder));
+                store(&rig, SPARE, &[Write::Instructions(instructions)]);
+            }
             for _ in 0..2 {
                 let spare = start(config(&rig, SPARE)).await?;
                 assert!(spare.status().await?.stands_by, "after cp {option}");
