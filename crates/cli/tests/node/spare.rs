@@ -372,6 +372,7 @@ async fn a_record_does_not_fence_a_validator_whose_signer_was_stopped_or_replace
             // The first host's signer never hears that this has been replaced.
             hosts.net.borrow_mut().signal(OLD, Signal::KILL);
             hosts.at(OTHER, "take-over").ok();
+            hosts.until(SPARE, |status| status.term.is_some()).await;
         }
         hosts.copy_key("moved", true);
         match signal {
