@@ -87,7 +87,11 @@ def test_only_a_nodes_own_archive_is_used(make_cluster):
         ledger.wait_for_progress(20)
         for instead in None, another, emptied, old_copy:
             archive.wait_until_it_grows()
+            # The last refusal lasts until a step has ended, and its segments are gone.
+            wait_for(lambda: not node.status().archive.refusal, "the archive to be accepted")
             with archive.away(instead):
+                # A block is read from memory for a second after its write, even if it has moved.
+                time.sleep(1)
                 for _ in range(2):
                     wait_for(lambda: node.status().archive.refusal, "the archive to be refused")
                     assert node.read(archived_by(node)[-1]).code == "UNAVAILABLE"
