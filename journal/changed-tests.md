@@ -97,7 +97,7 @@ These were read in the same way, by a model that wrote none of them. No test was
 | `a_lost_record_is_made_again_from_the_other` | signing | It expected a lost shared record to be made again unasked, which is bug 1342. Renamed, it now expects a refusal, and then asserts the same as before. |
 | `used_key_passes_for_new.py`, `restored_record_passes.py` | signing | The first also restores a file that differs, as rsync does, and accepts a signer that refuses a read-only note. The second removes that note first, as the guide now says (1341). |
 | `too_many` in `verdicts.rs` | replays | Its gaps are uneven, since equal ones now take one run (1115). It overflows the same number of runs, with twice the slots. |
-| five tests of real nodes | races | Not yet read by a second reader. [Their page](a-search-for-races.md#what-changed) has each race and change. The subscriber's test now bounds its calls, and no longer their total time. |
+| seven tests of real nodes | races | Not yet read by a second reader. [Their page](a-search-for-races.md#what-changed) has each race and change. The subscriber's test now bounds its calls, and no longer their total time. |
 | `the_root_and_a_few_forks_stay_local_whatever_the_limit` | disks | It demanded bug 743, and is gone. `…_as_far_as_a_small_limit_allows` makes the same assertions under a limit that has room, and two smaller ones. |
 | `record/known_722_…py` | disks | The chain goes on for 25 s after the outage, and not 10, which makes the bug show. |
 | the explorer's `start_anew` | signing | It also takes `BeforeStart` in a lane with an empty tip, if another lane has a tip and the start has a parent (1303). |

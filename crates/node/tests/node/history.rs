@@ -176,7 +176,8 @@ fn a_block_that_is_damaged_in_the_archive_is_fetched_from_a_peer_and_archived_ag
         while read(&nodes[1], chain[0]).await.is_err() {
             pause().await;
         }
-        for _ in 0..2 {
+        // The block before the root stays if it ends in the segment in which the root begins.
+        for _ in 0..3 {
             grow(&nodes, &mut chain, LEN).await?;
         }
         // The mended copy lies before the third block. Each mended copy counts as another block.
