@@ -7,7 +7,7 @@
   3. On real processes a turn took all the blocks in its mailbox. Turns grew to between 128 and 512 ms, and a node read 5% of what reached its socket.
 - **Fix:** A node is *starved* once it has run for 480 ms without catching up with its socket (`Gauge::is_starved`). A gap between readings counts as 120 ms at most, and one of a second begins the count afresh, so a stall is no starvation.
   A starved node's limit is what it reads, however little. Its pushes, laps and later waves wait. And the mailbox holds 2 MiB of blocks, or one larger piece.
-- **Cost:** Starved leaders refuse more blocks, and a limit can now be under 1/64 of the link. A starved node does not help its wards. A block that is given in pieces takes a turn for each 2 MiB. The effect of that on throughput was not measured.
+- **Cost:** Starved leaders refuse more blocks, and a limit can now be under 1/64 of the link. A starved node does not help its wards. A block that is given in pieces takes a turn for each 2 MiB.
 - **Tests:** `what_starved_leaders_of_lanes_take_arrives`, which was marked; three in `gauge.rs`; and two in `mailbox.rs`.
 
 ## In the simulator
@@ -53,6 +53,15 @@ Four transports led four lanes of 2 MB for 25 to 30 s, on cores that they shared
 | the same, and a block's beginning waits behind the pieces too | 18, 36 | 28, 28 |
 
 Reading more looked like the obvious cure, but made more blocks late and took 20 MB more. The bound on the mailbox may cost something at the lower load: two runs cannot tell.
+
+These checks of the cost were run alternately, three times each, on a quiet machine with 32 cores:
+
+| | before | after |
+| --- | --- | --- |
+| median ms to the last shred, in `kestrel bench --only leader --whole --block-size 32MB --slots 12` | 246, 234, 242 | 237, 249, 228 |
+| % of pairs within 1 s among four nodes at their limit, with four lanes of 8 MB every 200 ms | not read (blocks were refused), 100, 99.4 | 99.4, 99.8, 100 |
+
+Under six stops of 0.3 to 1.5 s, lanes of 100 kB had no block refused for capacity, in two runs each before and after.
 
 ## Still open
 
