@@ -14,3 +14,6 @@ failed write is a disk fault. Nothing was lost, and the fault ended by itself. T
 
 **Not chosen.** Calling no failed claim a disk fault would have hidden this and any later slip of the kind from the explorer.
 Dropping the slot's waiting sets as well would have let repair fetch them again and again while an archive is down.
+
+**A later search.** `catching_up_and_filling_in_neither_stall_nor_fail_a_write_however_the_archiver_is_timed` has whole nodes catch up or fill in under small limits, with an archive that is slow and
+fails at random. None of 160 seeds stalled or failed a write. Reading the queue found [bug 1410](1410-a-put-off-set-was-queued-twice.md), which is younger than this one. So the bug was neither reproduced nor ruled out, and has no marked test.

@@ -12,3 +12,8 @@ But the archiver made room only down to half of the limit, and history waits for
 **Cost.** More recent blocks may leave a small disk.
 
 **Open.** Nothing proves that the first stall had this cause, and the second has not been reproduced. It has no test.
+
+**A later search.** `catching_up_and_filling_in_neither_stall_nor_fail_a_write_however_the_archiver_is_timed` has whole nodes catch up or fill in under small limits, with an archive that is slow and
+fails at random. None of 160 seeds stalled or failed a write. Reading the queue found [bug 1410](1410-a-put-off-set-was-queued-twice.md) and nothing else. So the bug was neither reproduced nor ruled out, and has no marked test.
+In 8 of the seeds from 40 to 159, a limit of 0 or 100 kB was passed by up to the whole chain, so the test fails with `SEEDS=64`. That fits the rule that catching up waits only 2 s for a failing archive
+once the limit is broken, but was not traced.

@@ -29,10 +29,14 @@ pub struct Objects {
 impl Objects {
     pub fn list(folder: &Folder, link: Arc<ArchiveLink>, note: Note) -> Result<Self> {
         let visit = link.visit()?;
-        let mut ids = visit.list()?;
-        // An archive that has gone away seems empty.
-        visit.check(note)?;
+        let mut ids = Vec::new();
+        // An archive that is away seems empty, and may be back by the time of the check.
+        for _ in 0..2 {
+            ids.extend(visit.list()?);
+            visit.check(note)?;
+        }
         ids.sort();
+        ids.dedup();
         let mut objects = Self { link, note, listed: BTreeMap::new() };
         for id in ids {
             if id.len > STAND_IN_BYTES

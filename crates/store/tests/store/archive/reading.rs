@@ -1,13 +1,19 @@
 //! Reading from the archive: no wrong byte, and few calls.
 
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use bytes::Bytes;
 use crc_fast::CrcAlgorithm;
 use kestrel_protocol::{StoreReader, ValidatorIndex};
-use kestrel_store::{Error, Plan, Presence, Rechecker};
-use kestrel_testkit::{ArchiveFault, FrailArchive, flipped};
+use kestrel_store::{Archive, Error, Plan, Presence, Rechecker, Recovery};
+use kestrel_testkit::{ArchiveFault, FrailArchive, FrailDisk, flipped};
 
 use super::{Rig, history};
 use crate::blocks::{Block, SET, apply, chain};
-use crate::folders::Frail;
+use crate::folders::{DATA, Frail};
 
 #[test]
 fn a_damaged_or_forged_object_is_never_returned_and_its_block_is_mended_alone() {
@@ -193,4 +199,35 @@ fn a_chunk_stays_while_a_set_that_lies_across_it_waits_for_the_next() {
     }
     rig.reader.download(downloads.remove(0));
     assert_eq!(plan().presence, Presence::Here);
+}
+
+/// An archive whose first listing is empty, as when a proxy's page answers it.
+#[derive(Debug)]
+struct EmptyOnce(FrailArchive, AtomicBool);
+
+impl Archive for EmptyOnce {
+    fn put(&self, name: &str, object: Bytes) -> io::Result<()> {
+        self.0.put(name, object)
+    }
+
+    fn get(&self, name: &str, range: Range<u64>) -> io::Result<Option<Bytes>> {
+        self.0.get(name, range)
+    }
+
+    fn list(&self, prefix: &str) -> io::Result<Vec<String>> {
+        if self.1.swap(true, Relaxed) { self.0.list(prefix) } else { Ok(Vec::new()) }
+    }
+}
+
+// Bug 1501.
+#[test]
+fn one_empty_listing_costs_a_recovery_no_segment() {
+    let blocks = history();
+    let rig = Rig::having_moved(&blocks);
+    let disk = FrailDisk::new(rig.frail.image());
+    let mut recovery = Recovery::open(Arc::new(disk.clone()), DATA.as_ref()).unwrap();
+    recovery.set_archive(Arc::new(EmptyOnce(rig.archive.clone(), false.into()))).unwrap();
+    recovery.run(|_, _| ()).unwrap();
+    let image = disk.machine().image.after_power_cut(0);
+    rig.restart_on(image).assert_reads(&blocks);
 }
