@@ -2,11 +2,13 @@
 
 The first host and a near spare share a signer. The near spare dies during `take-over --from`, and is back before its signer.
 Both stand by, so a far spare, which signs by itself, is forced. In the control the first host stops, in place of handing over.
+With --behind the near spare has missed two terms. With --repeat its command is run again.
 """
 
 import os
 import shutil
 import signal
+import sys
 import time
 from pathlib import Path
 
@@ -28,6 +30,14 @@ def trial(folder: Path) -> tuple[bool, str]:
     for host in first, near:
         host.start_signer(net.signing_key(0))
         host.cli("status", "--wait", 20)
+    if "--behind" in sys.argv:
+        near.stop_signer()
+        far.cli("take-over", "--from", first.config)
+        first.stop()
+        net.prepare_failing_back(first, [peer])
+        first.start()
+        rig.until(lambda: not first.status().signer_down, "the signer")
+        first.cli("take-over", "--from", far.config)
     if rig.CONTROL:
         first.stop()
         near.stop(signal.SIGKILL)
@@ -48,6 +58,8 @@ def trial(folder: Path) -> tuple[bool, str]:
     near.start_signer(net.signing_key(0))
     rig.until(lambda: not near.status().signer_down, "the signer")
     time.sleep(1)
+    if "--repeat" in sys.argv:
+        print(near.cli("take-over", "--from", first.config, check=False).said)
     stands_by = near.status().stands_by
     for host in net.hosts:
         host.call("OpenSlot", rig.pb.OpenSlotRequest(slot=4, leader=bytes.fromhex(net.keys[0])))
