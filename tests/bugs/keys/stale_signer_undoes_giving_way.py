@@ -6,6 +6,7 @@ The successor signs by itself, and was forced while the spare was down. In the c
 import os
 import shutil
 import signal
+import sys
 import time
 from pathlib import Path
 
@@ -39,6 +40,8 @@ def trial(folder: Path) -> tuple[bool, str]:
     rig.until(lambda: near.status().stands_by, "the spare to hear its successor")
     rig.nft("table inet t { chain c { type filter hook input priority 0; udp sport {7502, 7503} udp dport {7502, 7503} drop; }; }")
     near.stop()
+    if "--lose-record" in sys.argv:
+        shutil.rmtree(near.folder / "node.key.terms")
     near.start()
     near.cli("set-root", "--none")
     near.cli("allow-signing", 0)  # The key signs only at the very end.
