@@ -132,6 +132,9 @@ impl Ledger {
         let can_check = |slot| now >= schedule.live(slot).start && link.env.signer(slot).is_ok();
         if let Some(tip) = tip.filter(|tip| is_wanted && can_check(tip.slot)) {
             self.wants.chain(&self.forks, tip, Reason::Hint(now + HINT_LIFETIME));
+        }
+        if is_wanted {
+            // Even a tip that cannot be checked may show that a named block is long over.
             broadcast.fetcher.schedule_round(now);
         }
         Ok(())

@@ -28,7 +28,7 @@ const AGREEING_TIPS: usize = 3;
 
 pub struct StatusPoller {
     /// The slots of the tips in the latest [`RECENT_POLLS`] answers, and when each came; the latest
-    /// first.
+    /// first. A process's first answer counts as having come long ago.
     tips: VecDeque<(Time, Option<Slot>)>,
     wake_at: Time,
     open: VecDeque<(ValidatorIndex, Nonce)>,
@@ -99,7 +99,8 @@ impl StatusPoller {
         };
         self.open.remove(at);
         self.tips.truncate(RECENT_POLLS as usize - 1);
-        self.tips.push_front((now, tip));
+        // What a peer had when this process first heard it was broadcast earlier, so no tree will bring that.
+        self.tips.push_front((if self.tips.is_empty() { Time(0) } else { now }, tip));
         true
     }
 

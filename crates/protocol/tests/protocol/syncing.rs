@@ -167,3 +167,19 @@ fn every_damaged_block_is_fetched_again_during_a_halt_though_the_disk_is_slow() 
     }
     assert!(chain.iter().all(|&block| net.nodes[0].disk.read(block).is_some()));
 }
+
+// Bug 425.
+#[test]
+fn the_first_heights_after_a_start_do_not_wait_for_the_trees() {
+    for opens_slots in [false, true] {
+        let (mut net, chain) = decided_without_the_laggard(5);
+        for block in chain {
+            if opens_slots {
+                open_at(&mut net, LAGGARD, block.slot.0, 0);
+            }
+            net.set_root(LAGGARD, block);
+            net.run(100);
+            assert_eq!(net.nodes[LAGGARD].protocol.root(), Some(block));
+        }
+    }
+}
