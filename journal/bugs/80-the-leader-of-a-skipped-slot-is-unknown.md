@@ -25,6 +25,9 @@ All three cases are fixed, and so are two that were found later.
 
 ## What is left
 
+A proof against a key with stake now reaches every node, as unconfirmed where its leader is unknown. The argument below still holds for a signer that has no stake in any epoch of the node's.
+`a_node_without_a_slots_epoch_gets_the_proof_that_a_third_of_the_stake_has` shows that, and is expected to fail.
+
 Let the peers `V` that have the proof and its signer `S` hold a third of the stake or less. Take a node that never knew the slot's leader, in two runs.
 
 1. `S` led the slot and signed twice. Only `V` opened the slot, and they are honest.
@@ -47,8 +50,8 @@ In `unproved_versions.rs`: `the_proof_of_a_skipped_slot_that_few_nodes_have_open
 `a_third_of_the_stake_cannot_keep_the_true_leader_of_a_skipped_slot_from_being_reported`, `a_node_that_has_another_keys_proof_of_a_skipped_slot_still_asks_for_the_leaders` and
 `a_second_version_of_a_skipped_slot_is_reported_although_every_node_has_forgotten_the_opening`.
 
-`the_proof_of_a_skipped_slot_that_one_node_of_seven_has_opened_reaches_every_node` is expected to fail. It is the first run, and
-`under_a_third_of_the_stake_has_no_proof_adopted_for_a_slot_whose_leader_is_unknown` is the second.
+`the_proof_of_a_skipped_slot_that_one_node_of_seven_has_opened_reaches_every_node` is the first run, and
+`under_a_third_of_the_stake_has_no_proof_confirmed_for_a_slot_whose_leader_is_unknown` is the second. Both pass, since such a proof is told as unconfirmed.
 `a_skipped_slot_is_reported_although_every_node_restarted_before_its_root_passed_it` has lost its mark. Listed leaders have
 `the_proof_against_a_listed_leader_reaches_every_node_although_one_has_opened_its_slot` and `a_listed_leader_and_an_accomplice_fill_the_gaps_no_faster_than_the_ration`.
 The notes of skipped slots have `a_skipped_slot_is_reported_although_one_node_had_a_version_and_all_have_forgotten_the_opening` and

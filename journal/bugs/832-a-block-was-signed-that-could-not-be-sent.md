@@ -9,3 +9,6 @@ An independent test of networks found this. A block of 8 MB on links of 20 Mbit/
 **Test.** `a_block_that_the_declared_links_cannot_carry_in_time_is_refused_unsent`.
 
 **Cost.** None known. A streamed block that outgrows the links after its first set was signed still fails as too late.
+
+**Still open.** A streamed block is signed before its size is known, so it cannot be refused unsigned. No fix was built: at best it would fail sooner, and with the right reason.
+`a_streamed_block_that_outgrows_the_links_is_refused_for_its_size` is expected to fail.

@@ -3,7 +3,9 @@
 use kestrel_broadcast::standalone::Event;
 use kestrel_link::cluster::ValidatorFile;
 use kestrel_link::schedule::ScheduleKind;
+use kestrel_link::wire::message::Message;
 use kestrel_link::wire::packet::Route;
+use kestrel_link::wire::shown::Shown;
 use kestrel_shred::{CodedSet, CodingRule, Lanes, Shredder, Slot};
 
 use crate::net::*;
@@ -146,4 +148,26 @@ fn conflicting_sets_of_a_recent_slot_are_reported_once_whoever_gets_them_and_whe
     let runs = std::env::var("EVIDENCE_RUNS").map_or(400, |it| it.parse().unwrap());
     let conflicts = (0..runs).filter(|&run| search(run)).count() as u64;
     assert!((runs / 4..runs).contains(&conflicts), "{conflicts} of {runs} runs had a conflict");
+}
+
+// Bug 881. A client is told once of a slot, and a transport has no list from which to read a better proof.
+#[test]
+#[should_panic(expected = "both shreds are of one version")]
+fn a_planted_proof_does_not_keep_a_better_one_from_the_client() {
+    let mut net = cluster(ScheduleKind::Consensus, true, 1);
+    let versions = versions(&net, 1, [4, 4]);
+    open(&mut net, 1, 1);
+    let half = Shown::Half(Box::new(*versions[1][3].header()), versions[0][0].header().id());
+    let to = net.nodes[1].core.link().me().unwrap();
+    let half = net.nodes[0].core.link().authenticator().seal(to, Message::Shown(half).encode());
+    net.nodes[1].core.receive_datagrams(net.now, &[&half.to_bytes()]);
+    for set in [&versions[0][0], &versions[0][3], &versions[1][3]] {
+        net.send(1, Route::Evidence, set);
+    }
+    net.run(3000);
+    let are_weak = Vec::from_iter(net.nodes[1].events.iter().filter_map(|event| match event {
+        Event::Equivocation(proof) => Some(proof.is_weak()),
+        _ => None,
+    }));
+    assert!(!are_weak.last().expect("the slot is reported"), "both shreds are of one version");
 }

@@ -104,3 +104,32 @@ fn a_leader_without_heads_refuses_a_block_whose_copies_cannot_leave_in_time() {
     net.run(3000);
     assert!(net.nodes[0].saw(&Event::Sent(slow)));
 }
+
+// Bug 832. The first set is signed before the block's size is known.
+#[test]
+#[should_panic(expected = "the block is not refused for its size")]
+fn a_streamed_block_that_outgrows_the_links_is_refused_for_its_size() {
+    let mut net = Net::new(with_links(4, 20));
+    net.run_to_slot(0);
+    net.with(0, |it, now| it.begin_block(now, Slot(0), None)).unwrap();
+    for part in 0..8 {
+        _ = net.with(0, |it, now| it.append_block(now, Slot(0), bytes(1_000_000, part).into()));
+        net.run(45);
+    }
+    _ = net.with(0, |it, now| it.finish_block(now, Slot(0)));
+    net.run(3500);
+    let refusal = |it: &Event| matches!(it, Event::PublishFailed(_, PublishError::OverCapacity(_)));
+    assert!(net.nodes[0].when(refusal).is_some(), "the block is not refused for its size");
+}
+
+// Bug 1204. What is left of a signed block 2.5 s after its slot leaves in one burst, or not at all.
+#[test]
+#[should_panic(expected = "the block is signed, and overruns its time")]
+fn a_block_that_only_just_seems_to_fit_is_refused_or_leaves_at_the_links_pace() {
+    let mut net = Net::new(with_links(4, 20));
+    let block = net.publish(10, None, &bytes(4_900_000, 0));
+    net.run(2895);
+    let refusal = |it: &Event| matches!(it, Event::PublishFailed(_, PublishError::OverCapacity(_)));
+    let has_ended = net.nodes[0].when(refusal).is_some() || net.nodes[0].saw(&Event::Sent(block));
+    assert!(has_ended, "the block is signed, and overruns its time");
+}

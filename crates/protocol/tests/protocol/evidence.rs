@@ -501,26 +501,36 @@ fn a_version_that_comes_before_its_epoch_survives_a_restart() {
 // Bug 80.
 #[test]
 fn a_node_without_a_slots_epoch_takes_its_proof_from_over_a_third_of_the_stake_and_from_no_less() {
+    assert_eq!([2, 3].map(aware_of_a_leavers_proof), [2, 6]);
+}
+
+// Bug 80. The test above shows why not: a third of the stake may be hostile, and may have made the key up.
+#[test]
+#[should_panic(expected = "some nodes lack the proof")]
+fn a_node_without_a_slots_epoch_gets_the_proof_that_a_third_of_the_stake_has() {
+    assert_eq!(aware_of_a_leavers_proof(2), 6, "some nodes lack the proof");
+}
+
+/// How many of six nodes get a proof against a key that only so many `holders` know of.
+fn aware_of_a_leavers_proof(holders: usize) -> usize {
     const LEAVER: usize = 9;
-    for holders in [2, 3] {
-        let mut net = Net::until(0, 6);
-        let members = net.cluster.epochs()[0].spec().validators.clone();
-        let mut missed = EpochSpec::new(Slot(1)..=Slot(1), members.clone());
-        missed.validators.push(validator(LEAVER, 1));
-        missed.leaders = vec![key(LEAVER).public()];
-        net.run_to_slot(2);
-        for node in 0..6 {
-            let present = EpochSpec::new(onward(2), members.clone());
-            net.with(node, |it, now| it.add_epoch(now, present)).unwrap();
-        }
-        for node in 0..holders {
-            net.with(node + 1, |it, now| it.add_epoch(now, missed.clone())).unwrap();
-            send_proof(&mut net, node + 1, LEAVER, 1);
-        }
-        net.run(60_000);
-        let aware = net.nodes.iter().filter(|it| !it.disk.recovered().proofs.is_empty());
-        assert_eq!(aware.count(), if holders == 2 { 2 } else { 6 });
+    let mut net = Net::until(0, 6);
+    let members = net.cluster.epochs()[0].spec().validators.clone();
+    let mut missed = EpochSpec::new(Slot(1)..=Slot(1), members.clone());
+    missed.validators.push(validator(LEAVER, 1));
+    missed.leaders = vec![key(LEAVER).public()];
+    net.run_to_slot(2);
+    for node in 0..6 {
+        let present = EpochSpec::new(onward(2), members.clone());
+        net.with(node, |it, now| it.add_epoch(now, present)).unwrap();
     }
+    for node in 0..holders {
+        net.with(node + 1, |it, now| it.add_epoch(now, missed.clone())).unwrap();
+        send_proof(&mut net, node + 1, LEAVER, 1);
+    }
+    net.run(60_000);
+    let aware = net.nodes.iter().filter(|it| !it.disk.recovered().proofs.is_empty());
+    aware.count()
 }
 
 // Bug 80.

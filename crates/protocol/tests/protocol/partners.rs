@@ -440,3 +440,26 @@ fn a_member_that_has_long_been_silent_gets_blocks_in_time_while_a_fifth_withhold
         assert_eq!(net.nodes[SILENT].completed(block), Some(false), "slot {slot}");
     }
 }
+
+// Bug 400.
+#[test]
+#[should_panic(expected = "nobody else pushes")]
+fn a_node_whose_partners_all_withhold_is_pushed_every_block_by_others() {
+    const VICTIM: usize = 39;
+    let mut net = Net::new(partnered(40, 30));
+    net.distance = |a, b| 5 + (a + b) as u64 % 40;
+    let sent = deliver(&mut net, 10);
+    let is_from_ward =
+        |it: &&Sent| it.from == VICTIM && status_in(&it.body).is_some_and(|it| it.spare_mbit > 0);
+    let partners = BTreeSet::from_iter(sent.iter().filter(is_from_ward).map(|it| it.to));
+    lose(&mut net, move |from, to, body| {
+        let is_short = first_wave_shred(body).is_some_and(|it| it.index % 2 == 1);
+        to == VICTIM && (is_short || (is_push(body) && partners.contains(&from)))
+    });
+    for slot in [3, 6, 9, 30, 33] {
+        net.run_to_slot(slot);
+        let block = net.publish(slot, None, &bytes(300_000, slot));
+        net.run(1000);
+        assert_eq!(net.nodes[VICTIM].completed(block), Some(false), "nobody else pushes");
+    }
+}
