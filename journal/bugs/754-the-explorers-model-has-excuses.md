@@ -17,3 +17,6 @@ and a fork that had been taken from the archive became unreadable. Two runs star
 - The model expected a start in a lane that had begun at genesis.
 - It took the undoing of a failed write for the removal of a block.
 - It forgot which segments a replaced disk had lost.
+
+**Still open.** Once a disk has been full, no cut of that process is checked, although the guide excuses cuts only while the disk is being freed. The excuse could end when all named cuts are saved,
+but that needs a new search. By reading, a start that failed on a full disk still shortens the next root. `a_full_disk_excuses_no_cut_once_the_node_has_caught_up` is expected to fail.

@@ -248,10 +248,10 @@ impl World {
         let turn = process.node.turn(now, WallOffset(0), &datagrams);
         process.note_turn(now);
         let saved = process.node.protocol().cut();
-        // A full disk frees itself by short steps of the root.
-        if !machine.disk.machine().was_full {
-            self.judge(node, self.nodes[node].engine.borrow_mut().cuts.check(&saved));
+        if machine.disk.machine().was_full {
+            self.nodes[node].engine.borrow_mut().cuts.note_full_disk();
         }
+        self.judge(node, self.nodes[node].engine.borrow_mut().cuts.check(&saved));
         if turn.wakes_archiver {
             process.rest(Thread::Archiver, now, ms(0));
         }

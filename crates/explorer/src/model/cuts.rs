@@ -15,6 +15,7 @@ pub struct Cuts {
     /// Each with whether it must be saved at once.
     named: Vec<(Cut, bool)>,
     saved: Cut,
+    was_disk_full: bool,
     /// The latest that the node has accepted.
     pub accepted: Cut,
 }
@@ -28,8 +29,16 @@ impl Cuts {
         self.named.push((cut.into(), is_at_once));
     }
 
+    /// A full disk frees itself by short steps of the root.
+    pub fn note_full_disk(&mut self) {
+        self.was_disk_full = true;
+    }
+
     /// Checks the roots that the node has now.
     pub fn check(&mut self, saved: &[Option<BlockRef>]) -> Checked {
+        if self.was_disk_full {
+            return Ok(());
+        }
         let before = std::mem::replace(&mut self.saved, saved.into());
         let is_saved = |cut: &Cut| cut.iter().zip(saved).all(|(tip, root)| tip <= root);
         for lane in (0..before.len()).filter(|&it| saved[it] > before[it]) {
@@ -46,6 +55,20 @@ mod tests {
     use kestrel_shred::Slot;
 
     use super::*;
+
+    // Bug 754.
+    #[test]
+    #[should_panic(expected = "the full disk still excuses it")]
+    fn a_full_disk_excuses_no_cut_once_the_node_has_caught_up() {
+        let [first, second] =
+            [[2, 3], [4, 5]].map(|cut| cut.map(|slot| Some(BlockRef::made_up(Slot(slot), 0))));
+        let mut cuts = Cuts::starting_at(&[None, None]);
+        cuts.note_full_disk();
+        cuts.name(&first, true);
+        assert!(cuts.check(&first).is_ok());
+        cuts.name(&second, true);
+        assert!(cuts.check(&[second[0], first[1]]).is_err(), "the full disk still excuses it");
+    }
 
     // Bug 754.
     #[test]
