@@ -101,3 +101,4 @@ These were read in the same way, by a model that wrote none of them. No test was
 | `the_root_and_a_few_forks_stay_local_whatever_the_limit` | disks | It demanded bug 743, and is gone. `…_as_far_as_a_small_limit_allows` makes the same assertions under a limit that has room, and two smaller ones. |
 | `record/known_722_…py` | disks | The chain goes on for 25 s after the outage, and not 10, which makes the bug show. |
 | the explorer's `start_anew` | signing | It also takes `BeforeStart` in a lane with an empty tip, if another lane has a tip and the start has a parent (1303). |
+| `…_where_few_peers_can_give_the_tail`, `a_node_without_a_slots_epoch_takes_its_proof_…` | repair, evidence | Their bodies are now shared with marked tests, and assert the same. The first has lost its mark (138). |
