@@ -25,7 +25,7 @@ All three cases are fixed, and so are two that were found later.
 
 ## What is left
 
-A proof against a key with stake now reaches every node, as unconfirmed where its leader is unknown. The argument below still holds for a signer that has no stake in any epoch of the node's.
+A proof against a key with stake now reaches every node, as unconfirmed where its leader is unknown. The argument below still holds for a signer that has no stake in any epoch of the node's, which is listed as bug 1498.
 `a_node_without_a_slots_epoch_gets_the_proof_that_a_third_of_the_stake_has` shows that, and is expected to fail.
 
 Let the peers `V` that have the proof and its signer `S` hold a third of the stake or less. Take a node that never knew the slot's leader, in two runs.
