@@ -142,6 +142,20 @@ impl Hosts {
         until_exit(first).await;
     }
 
+    async fn until_record_fences_nobody(&self) {
+        let shared = format!("node-0/signing.key.slots/{}/{}", self.key(), self.file.cluster);
+        eventually(async || (!self.net.borrow().text(&shared).contains("served")).then_some(()))
+            .await;
+    }
+
+    /// Has the first host hand over to a spare whose signer is down, and loses the answer.
+    async fn interrupt_handover(&self) {
+        self.stop_signer(SPARE).await;
+        let bid = self.client(SPARE).await.bid().await.unwrap();
+        self.client(OLD).await.hand_over(bid).await.unwrap();
+        self.until_record_fences_nobody().await;
+    }
+
     async fn until(&self, node: u16, holds: fn(&kestrel_api::client::NodeStatus) -> bool) {
         let client = self.client(node).await;
         eventually(async || client.status().await.ok().filter(holds)).await;
@@ -437,7 +451,7 @@ async fn a_record_does_not_fence_a_host_with_another_signer_to_which_its_own_has
     hosts.copy_key("far", true);
     hosts.start_signer_in("far", OTHER).await;
     hosts.at(OTHER, "take-over --from node-0/node.toml").ok();
-    hosts.until(SPARE, |status| status.term.is_some()).await;
+    hosts.until_record_fences_nobody().await;
     hosts.at(SPARE, "take-over").says(1, "cannot fence the validator");
     hosts.at(SPARE, "take-over --from node-4/node.toml").says(0, "in term 2");
     hosts.publish(SPARE, 6).await;
@@ -447,14 +461,32 @@ async fn a_record_does_not_fence_a_host_with_another_signer_to_which_its_own_has
 #[tokio::test]
 async fn a_signer_does_not_finish_an_interrupted_handover_unasked() {
     let hosts = Hosts::launch(1, true).await;
-    hosts.stop_signer(SPARE).await;
-    let bid = hosts.client(SPARE).await.bid().await.unwrap();
-    hosts.client(OLD).await.hand_over(bid).await.unwrap();
-    hosts.until(OTHER, |status| status.term.is_some()).await;
+    hosts.interrupt_handover().await;
     hosts.start_signer(SPARE).await;
+    let again = "take-over --from node-0/node.toml";
+    hosts.at(SPARE, again).says(1, "the handover was interrupted");
+    // The record learns the term when the old host's signer connects.
+    for host in [OLD, SPARE] {
+        hosts.start_signer(host).await;
+    }
     hosts.assert_refuses(SPARE, 1, "stands by").await;
-    hosts.at(SPARE, "take-over --from node-0/node.toml").says(0, "in term 1");
+    hosts.at(SPARE, &format!("{again} --force --floor 2")).says(0, "in term 1");
     hosts.publish(SPARE, 2).await;
+}
+
+// Bug 1432.
+#[tokio::test]
+#[should_panic(expected = "two hosts are the validator")]
+async fn a_record_that_has_only_heard_of_a_handover_does_not_finish_it_beside_a_forced_host() {
+    let hosts = Hosts::launch(1, true).await;
+    hosts.copy_key("far", true);
+    hosts.start_signer_in("far", OTHER).await;
+    hosts.interrupt_handover().await;
+    hosts.start_signer(OLD).await;
+    hosts.at(OTHER, "take-over --force --floor 6").ok();
+    hosts.start_signer(SPARE).await;
+    let ran = hosts.at(SPARE, "take-over --from node-0/node.toml");
+    assert!(!ran.mentions("the node is the validator"), "two hosts are the validator");
 }
 
 // Bug 1521.

@@ -147,6 +147,11 @@ impl Entry {
         self.has_served |= is_validator && self.term == term.map(|it| (it.number, it.holder));
     }
 
+    /// Fences nobody until the successor claims `term` here. That is not entered, since the handover may never be finished.
+    pub(super) fn note_handover(&mut self, term: Term) {
+        self.has_served &= self.term.is_some_and(|(number, _)| number >= term.number);
+    }
+
     fn enter(&mut self, term: Term) {
         self.term = Some((term.number, term.holder));
         self.highest = self.highest.max(term.floor.0.checked_sub(1).map(Slot));

@@ -215,8 +215,8 @@ async fn answer(
         }
         SignerTask::Claim(begun) if requests.is_from_old_host() => {
             let term = guard.records.update(|entry| {
-                entry.meet_node(Some(begun), false);
-                Ok(entry.latest_term().unwrap_or(begun))
+                entry.note_handover(begun);
+                Ok(begun)
             });
             requests.answer_claim(term.map_err(refuse)).await;
         }
