@@ -102,3 +102,4 @@ These were read in the same way, by a model that wrote none of them. No test was
 | `record/known_722_…py` | disks | The chain goes on for 25 s after the outage, and not 10, which makes the bug show. |
 | the explorer's `start_anew` | signing | It also takes `BeforeStart` in a lane with an empty tip, if another lane has a tip and the start has a parent (1303). |
 | `…_where_few_peers_can_give_the_tail`, `a_node_without_a_slots_epoch_takes_its_proof_…` | repair, evidence | Their bodies are now shared with marked tests, and assert the same. The first has lost its mark (138). |
+| the tests of bugs 1346 and 1520 in `spare.rs` | signing | They waited for a handover's term to be in the record, which is bug 1524. They now wait until it fences nobody, and the second expects a plain repeat to be refused (1525). |
