@@ -224,10 +224,14 @@ impl Archive for EmptyOnce {
 fn one_empty_listing_costs_a_recovery_no_segment() {
     let blocks = history();
     let rig = Rig::having_moved(&blocks);
-    let disk = FrailDisk::new(rig.frail.image());
+    let mut image = rig.frail.image();
+    for file in image.files().into_keys().filter(|it| !it.ends_with("identity")) {
+        image.lose(&file);
+    }
+    let disk = FrailDisk::new(image);
     let mut recovery = Recovery::open(Arc::new(disk.clone()), DATA.as_ref()).unwrap();
     recovery.set_archive(Arc::new(EmptyOnce(rig.archive.clone(), false.into()))).unwrap();
     recovery.run(|_, _| ()).unwrap();
     let image = disk.machine().image.after_power_cut(0);
-    rig.restart_on(image).assert_reads(&blocks);
+    rig.restart_on(image).assert_reads(&blocks[..20]);
 }
