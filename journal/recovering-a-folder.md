@@ -34,3 +34,4 @@ Its disks also drew the names of files without the seed, so a seed could pass or
 - The seeds 0 to 2,000 found bugs 1130 to 1132, 1135 and 1136, and CI now runs seeds for each. Three more were bugs 1137, 1390 and 1391. Two of those had been explained away unread, and wrongly.
 - Seed 1261 still fails, and the check does not excuse it. Block 2 is in no source. The archive alone gives the chain of block 1, and with the folder it is that from 3 to 82, with 1 held beside it.
   The check wants both rooted, and a chain has no gaps. Meeting it would mean giving up the later root.
+- Of the seeds up to 2,600, two more fail. 2192 is bug 1500. In 2333 the parent of a chain's first block is held but not yet rooted, and a recovery roots it only if some segment is lost. No block is lost there.

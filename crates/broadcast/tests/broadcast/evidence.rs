@@ -171,3 +171,17 @@ fn a_planted_proof_does_not_keep_a_better_one_from_the_client() {
     }));
     assert!(!are_weak.last().expect("the slot is reported"), "both shreds are of one version");
 }
+
+// Bug 1496.
+#[test]
+#[should_panic(expected = "after 60000 ms")]
+fn versions_that_come_long_after_their_slot_are_reported() {
+    for delay in [1000, 60_000] {
+        let mut net = cluster(ScheduleKind::Clock, true, 1);
+        let versions = versions(&net, 0, [1, 1]);
+        net.run(delay);
+        versions.iter().for_each(|sets| net.send(1, Route::Push, &sets[0]));
+        net.run(10_000);
+        assert_eq!(reports(&net, &versions), [1; 3], "after {delay} ms");
+    }
+}

@@ -701,3 +701,43 @@ fn conflicting_sets_are_proved_everywhere_whoever_gets_them_and_when() {
     let conflicts = (0..runs).filter(|run| search((seed() << 32) + run)).count() as u64;
     assert!((runs / 4..runs).contains(&conflicts), "{conflicts} of {runs} runs had a conflict");
 }
+
+// Bug 1495.
+#[test]
+#[should_panic(expected = "the joiner lacks it")]
+fn a_late_joiner_gets_the_proof_of_a_slot_before_its_start() {
+    let mut net = cluster(ScheduleKind::Clock, true, 1);
+    net.nodes[3].linked = false;
+    let parent = net.publish(2, None, b"the parent");
+    send_proof(&mut net, 1, HOSTILE, 1);
+    let start = net.publish(4, Some(parent), b"the start");
+    net.run(30_000);
+    [1, 2].into_iter().for_each(|node| net.set_root(node, start));
+    net.restart(3, Disk::default());
+    net.with(3, |protocol, now| protocol.start_from(now, start)).unwrap();
+    net.run(60_000);
+    let [_, member, joiner] = proofs(&mut net, 1);
+    assert!(member.is_some() && net.nodes[3].protocol.root() == Some(start));
+    assert!(joiner.is_some(), "the joiner lacks it");
+}
+
+// Bug 1498.
+#[test]
+#[should_panic(expected = "the others refuse it")]
+fn nodes_without_a_slots_epoch_take_its_proof_from_a_single_holder() {
+    const LEAVER: usize = 9;
+    let mut net = Net::until(0, 6);
+    let members = net.cluster.epochs()[0].spec().validators.clone();
+    net.run_to_slot(2);
+    for node in 0..6 {
+        let present = EpochSpec::new(onward(2), members.clone());
+        net.with(node, |it, now| it.add_epoch(now, present)).unwrap();
+    }
+    let missed = EpochSpec::new(Slot(1)..=Slot(1), vec![validator(LEAVER, 1)]);
+    net.with(1, |it, now| it.add_epoch(now, missed)).unwrap();
+    send_proof(&mut net, 1, LEAVER, 1);
+    net.run(60_000);
+    let is_aware = |node: &Node| !node.disk.recovered().proofs.is_empty();
+    assert!(is_aware(&net.nodes[1]));
+    assert!(net.nodes.iter().all(is_aware), "the others refuse it");
+}
