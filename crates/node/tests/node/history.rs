@@ -170,7 +170,8 @@ fn a_block_that_is_damaged_in_the_archive_is_fetched_from_a_peer_and_archived_ag
         for _ in 0..2 {
             grow(&nodes, &mut chain, LEN).await?;
         }
-        wait_for(&nodes[1], |history| history.archive.moved_blocks == 1).await?;
+        // Under so small a limit the root may move too.
+        wait_for(&nodes[1], |history| history.archive.moved_blocks >= 1).await?;
         archive.inner.shelf().objects.values_mut().for_each(|object| object.truncate(1000));
         assert_eq!(read(&nodes[1], chain[0]).await, Err(Error::Damaged(chain[0])));
         while read(&nodes[1], chain[0]).await.is_err() {

@@ -144,7 +144,9 @@ fn a_subscriber_that_resumes_from_a_cut_is_told_of_a_gap_in_a_lane_where_it_has_
                 open(&own, [slot]).await?;
                 own.publish(Slot(slot), parent, vec![1]).await
             };
-            let unseen = if has_gap { Some(publish(1, 0, None).await?) } else { None };
+            // A parent that the node held would soon be filled in (D7), and so close the gap.
+            let id = BlockRef::made_up(node.lanes().place(Slot(0), Lane(1)), 0).id;
+            let unseen = has_gap.then_some(BlockRef { slot: Slot(0), id });
             let (seen, start) = (publish(0, 1, None).await?, publish(1, 2, unseen).await?);
             let resume = async || node.subscribe_from_cut(&[Some(seen.id), None]).await;
             let early = resume().await?;
