@@ -3,7 +3,9 @@
 In the control the first host is not failed back to, so the terms are equal.
 """
 
+import shutil
 import signal
+import sys
 from pathlib import Path
 
 import keysrig as rig
@@ -29,6 +31,10 @@ def trial(folder: Path) -> tuple[bool, str]:
     if not rig.CONTROL:
         first.cli("take-over", "--from", second.config)
         validator, spare = first, second
+    if "--move" in sys.argv:
+        spare.stop()
+        shutil.copytree(spare.folder.rename(folder / "old-disk"), spare.folder)
+        start(spare)
     validator.stop(signal.SIGKILL)
     print(third.cli("take-over", "--force", "--floor", 0).said)
     done = spare.cli("take-over", "--from", third.config, check=False)
