@@ -94,12 +94,47 @@ These were read in the same way, by a model that wrote none of them. No test was
 | `large_blocks_that_outrun_their_openings_…`, `each_copy_makes_up_for_the_objects_…` | evidence, store | One more case, and one more assertion. |
 | `assert_no_limit` and `share_delivered` | late blocks | A lane's figure is multiplied by the lanes (781). The bounds on the whole are the same. |
 | the planner's `Case` | capacity | The planner now gets the slot length that the simulator uses. |
-| `a_lost_record_is_made_again_from_the_other` | signing | It expected a lost shared record to be made again unasked, which is bug 1342. Renamed, it now expects a refusal, and then asserts the same as before. |
-| `used_key_passes_for_new.py`, `restored_record_passes.py` | signing | The first also restores a file that differs, as rsync does, and accepts a signer that refuses a read-only note. The second removes that note first, as the guide now says (1341). |
-| `too_many` in `verdicts.rs` | replays | Its gaps are uneven, since equal ones now take one run (1115). It overflows the same number of runs, with twice the slots. |
-| seven tests of real nodes | races | Not yet read by a second reader. [Their page](a-search-for-races.md#what-changed) has each race and change. The subscriber's test now bounds its calls, and no longer their total time. |
-| `the_root_and_a_few_forks_stay_local_whatever_the_limit` | disks | It demanded bug 743, and is gone. `…_as_far_as_a_small_limit_allows` makes the same assertions under a limit that has room, and two smaller ones. |
-| `record/known_722_…py` | disks | The chain goes on for 25 s after the outage, and not 10, which makes the bug show. |
-| the explorer's `start_anew` | signing | It also takes `BeforeStart` in a lane with an empty tip, if another lane has a tip and the start has a parent (1303). |
-| `…_where_few_peers_can_give_the_tail`, `a_node_without_a_slots_epoch_takes_its_proof_…` | repair, evidence | Their bodies are now shared with marked tests, and assert the same. The first has lost its mark (138). |
-| the tests of bugs 1346 and 1520 in `spare.rs` | signing | They waited for a handover's term to be in the record, which is bug 1524. They now wait until it fences nobody, and the second expects a plain repeat to be refused (1525). |
+
+# Those that were changed after `7f90d05b`
+
+These were read in the same way, by a model that wrote none of them and ran nothing. One test was removed. Some were first written after that commit, and then changed.
+
+## Weaker
+
+| test | by | verdict |
+| --- | --- | --- |
+| the explorer's `start_anew` | signing | It has a new excuse: `BeforeStart` in a lane with an empty tip, if another lane has a tip and the start has a parent. The fix of bug 1303 needs one. But the older case also wants a ruined log, and this one checks neither that nor that the node was given the start. It also forgets the subscriber's place in every lane. |
+| `an_empty_disk_catches_up_to_a_cut_or_starts_from_it` | races | Its workload was changed after CI failed: the peers restart first (1360). The old test was wrong by D7, and the assertions are the same. But neither half now joins among peers that push live blocks, and only the start's half had the race. |
+| `a_node_that_is_further_behind_than_its_disk_holds_…` | races | The node is deaf until its root is named. The limit is the same, and D8 lets live blocks pass it, so the old test was wrong. Nothing now bounds what the node takes before that root. |
+| `a_subscriber_that_stops_reading_…` | races | Its limit of 90 s in all became 20,000 calls, each with a wait of its own. That is looser in time and stricter in number. The calls only make events, and the assertions are the same. |
+| the audit's `only_a_nodes_own_archive_is_used` | races | Its timing was changed after one failure, whose cause was not forced: it sleeps for 1 s after the archive is swapped. No read in that second is checked. Its new wait for the last refusal to end is stricter. |
+
+## As strict, with a reservation
+
+| test | by | verdict |
+| --- | --- | --- |
+| `a_block_that_is_damaged_in_the_archive_…` | races | Two exact counts of moved blocks became lower bounds, and one more block follows. Those were waits, and one now also names the slot. The reads are checked as before. Needless moves would go unnoticed. |
+| `a_proof_that_cannot_be_read_for_a_while_…`, `a_list_of_proofs_does_not_leave_a_damaged_one_out_…` | races | The assertions are the same. The fault now comes before the start, so neither has one that begins under a running node. |
+| `restored_record_passes.py`, `used_key_passes_for_new.py` | signing | The first removes the note beside a read-only key, as the guide now says (1341). The second restores a file that differs, as rsync does. Its read-only case now ends at a refusal that names the note, with nothing signed. |
+| the tests of bugs 1346 and 1520 in `spare.rs` | signing | They waited for a handover's term to be in the record, which is bug 1524. The second now wants a plain repeat refused, and then uses `--force`. So it does not try a plain repeat once the record knows the term, which is bug 1432 and has a marked test. |
+| `one_empty_listing_costs_a_recovery_no_segment` | store | It reads only the first 20 blocks, since the folder now loses all but `identity`. Its earlier form passed without the fix. |
+| `a_subscriber_that_resumes_from_a_cut_is_told_of_a_gap_…` | races | The start's parent is made up, so that it cannot be filled in. The assertions are the same. |
+| `peers_slot_is_a_false_floor.py` | signing | It passes as soon as one sentence is gone from the guide, and then runs no node. It does not show that the new advice is safe (1343). |
+| `cf1ae4e5` | late blocks | It changes no test, whatever its subject says: `3d1741fd` did that. It fits the planner once more to the case that `its_chance_of_a_late_block_follows_the_simulator_down_the_cliff` runs, so that test is no independent check. |
+
+## As strict, or stricter
+
+| test | by | verdict |
+| --- | --- | --- |
+| `an_awaited_block_of_a_lane_that_lags_is_left_to_its_wave` | late blocks | It forbids every request again, exactly as before it was weakened. |
+| the three renamed `a_right_root_…` tests | roots | `fa7b26ff` had weakened them, by naming the root again. `b273949d` gave them back their names, workloads and limits. None is marked, and each also asserts that the right root is not refused. |
+| `the_root_and_a_few_forks_stay_local_whatever_the_limit` | disks | It wanted three blocks kept under a limit of 0, which is bug 743, and is gone. `…_as_far_as_a_small_limit_allows`, whose body is unchanged, makes both assertions under a limit with room, and checks three limits. |
+| `a_lost_record_is_made_again_from_the_other` | signing | It demanded bug 1342. Renamed, it expects a refusal, and then asserts the same as before. |
+| `beyond_loopback_a_node_needs_tls_…` | clients | It wants exit code 2 in place of 1, as the guide gives when no node answers (1324). |
+| `too_many` in `verdicts.rs` | replays | Its gaps are uneven, since equal ones now take one run (1115). It overflows as many runs, and a new test has equal gaps. |
+| the scripts of bugs 722 and 1034 | disks | All three have lost `sometimes`. In `known_722_…` the chain goes on for 25 s after the outage, and not 10. That gives the node 15 s more, but under load, which its author found to make the bug show. |
+| the marked tests of bugs 138, 652, 734, 743, 1079, 1137 and 1139 | several | They have lost their marks, with the same workloads, seeds and limits. That of 1139 has one more assertion. |
+| `a_node_without_a_slots_epoch_takes_its_proof_…`, `assert_is_fed_beside_a_dead_address` | evidence, followers | Their bodies are shared with new tests, and run the same cases. |
+| the explorer's `Cuts` | checks | Its excuse for a full disk has moved into the model, and is no wider (754). |
+| `FrailDisk`, `FillingDisk` and the store's contract | several | They have new faults, which are off by default, and one more field. |
+| the tests of bugs 1280, 1347 and 1349, and the scripts of 1349, 1520 and 1521 | signing | They have a wait for the term, another case, other settings for a host, or options that are off by default. The assertions are the same. |

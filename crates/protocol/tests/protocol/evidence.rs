@@ -504,7 +504,7 @@ fn a_node_without_a_slots_epoch_takes_its_proof_from_over_a_third_of_the_stake_a
     assert_eq!([2, 3].map(aware_of_a_leavers_proof), [2, 6]);
 }
 
-// Bug 80. The test above shows why not: a third of the stake may be hostile, and may have made the key up.
+// Bug 1498. The test above shows why not: a third of the stake may be hostile, and may have made the key up.
 #[test]
 #[should_panic(expected = "some nodes lack the proof")]
 fn a_node_without_a_slots_epoch_gets_the_proof_that_a_third_of_the_stake_has() {

@@ -1,0 +1,7 @@
+# Bug 1560: file times can pass a restored spare (open)
+
+- **Found by** a review of [bug 1347](1347-a-spare-from-an-old-backup-signs.md), where it was admitted but had no line among the known issues. The review ran nothing.
+- **How it shows:** A spare that has handed over can sign again if it is restored from a backup that `f09f8360` wrote, and the files' times look like the original's, as after a parallel copy.
+- **Cause:** That release left no stamp, so only the files' times tell a copy. A snapshot passes. So can a parallel copy without times, or a restore into the old files that also deletes the directory of terms.
+- **Fix:** None. Doubting every such term would bring back bug 940.
+- **Test:** None yet.

@@ -1,0 +1,7 @@
+# Bug 1562: a snapshot brings back the right to sign (open)
+
+- **Found by** a review of [the limits of keys](../../docs/known-issues.md#keys), where it was admitted but had no line among the known issues. The review ran nothing.
+- **How it shows:** A signer or a replaced host that [goes back to a snapshot](../../docs/known-issues.md#keys), or a first host whose whole machine is restored from before any takeover, can have a slot signed twice.
+- **Cause:** Every local record goes back together, and nothing on the machine shows that.
+- **Fix:** None was tried under this number.
+- **Test:** None yet.

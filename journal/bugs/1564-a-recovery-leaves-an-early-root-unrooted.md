@@ -1,0 +1,7 @@
+# Bug 1564: a recovery leaves an early root unrooted (open)
+
+- **Found by** a review of [the search through backups](../recovering-a-folder.md), where it was admitted but had no line among the known issues. The review ran nothing.
+- **How it shows:** If a block of the chain is in neither the backup nor the archive, `kestrel recover` can leave an earlier final block held, but not rooted.
+- **Cause:** A chain has no gaps, and the recovery keeps the part with the later root.
+- **Fix:** None. Rooting the earlier part would give up the later root.
+- **Test:** Seed 1261 of that search fails. No marked test runs it yet.

@@ -1,0 +1,7 @@
+# Bug 1565: a recovery leaves a held parent unrooted (open)
+
+- **Found by** a review of [the search through backups](../recovering-a-folder.md), where it was admitted but had no line among the known issues. The review ran nothing.
+- **How it shows:** `kestrel recover` can leave the parent of a chain's first block held, but not rooted.
+- **Cause:** A recovery roots such a parent only if some segment is lost.
+- **Fix:** None was tried.
+- **Test:** Seed 2333 of that search fails. No marked test runs it yet.
