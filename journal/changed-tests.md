@@ -103,8 +103,8 @@ These were read in the same way, by a model that wrote none of them and ran noth
 
 | test | by | verdict |
 | --- | --- | --- |
-| the explorer's `start_anew` | signing | It has a new excuse: `BeforeStart` in a lane with an empty tip, if another lane has a tip and the start has a parent. The fix of bug 1303 needs one. But the older case also wants a ruined log, and this one checks neither that nor that the node was given the start. It also forgets the subscriber's place in every lane. |
-| `an_empty_disk_catches_up_to_a_cut_or_starts_from_it` | races | Its workload was changed after CI failed: the peers restart first (1360). The old test was wrong by D7, and the assertions are the same. But neither half now joins among peers that push live blocks, and only the start's half had the race. |
+| the explorer's `start_anew` | signing | It has a new excuse: `BeforeStart` in a lane with an empty tip, if another lane has a tip and the start has a parent. The fix of bug 1303 needs one. But the older case also wants a ruined log, and this one checks neither that nor that the node was given the start. It also forgets the subscriber's place in every lane. It has since been made to want a ruined log or a start that was asked for. |
+| `an_empty_disk_catches_up_to_a_cut_or_starts_from_it` | races | Its workload was changed after CI failed: the peers restart first (1360). The old test was wrong by D7, and the assertions are the same. But neither half now joins among peers that push live blocks, and only the start's half had the race. The other half has since got its live peers back. |
 | `a_node_that_is_further_behind_than_its_disk_holds_…` | races | The node is deaf until its root is named. The limit is the same, and D8 lets live blocks pass it, so the old test was wrong. Nothing now bounds what the node takes before that root. |
 | `a_subscriber_that_stops_reading_…` | races | Its limit of 90 s in all became 20,000 calls, each with a wait of its own. That is looser in time and stricter in number. The calls only make events, and the assertions are the same. |
 | the audit's `only_a_nodes_own_archive_is_used` | races | Its timing was changed after one failure, whose cause was not forced: it sleeps for 1 s after the archive is swapped. No read in that second is checked. Its new wait for the last refusal to end is stricter. |

@@ -143,13 +143,15 @@ async fn an_empty_disk_catches_up_to_a_cut_or_starts_from_it() {
     net.at(0, "set-root 3 none 2").ok();
     assert_eq!(cut_of(&clients[0]).await, [Some(chains[0][3].id), None, Some(chains[2][2].id)]);
     let root = format!("{} none {}", chains[0][3].id, chains[2][2].id);
-    // Peers send a live slot's block unasked, and a start keeps the ancestors that it finds (D7). A restart ends those slots.
-    for peer in 0..3 {
-        net.signal(peer, Signal::KILL);
-        net.start(peer);
-        net.up(peer).await;
-    }
     for option in ["", "--start"] {
+        if !option.is_empty() {
+            // Peers send a live slot's block unasked, and a start keeps the ancestors that it finds (D7). A restart ends those slots.
+            for peer in 0..3 {
+                net.signal(peer, Signal::KILL);
+                net.start(peer);
+                net.up(peer).await;
+            }
+        }
         net.signal(3, Signal::KILL);
         std::fs::remove_dir_all(net.path("node-3/data")).unwrap();
         net.at(3, "format").ok();

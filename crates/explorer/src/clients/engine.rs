@@ -219,7 +219,9 @@ fn start_anew(client: &Client, start: BlockRef) -> Checked {
         let seen =
             client.in_each_lane().filter_map(|it| std::mem::take(&mut *it.subscriber()).root);
         let has_gap = seen.count() > 0 && own.ledger().parent(start).is_some();
-        require!(has_gap, "ends a subscription", "before {start}");
+        let stored = &own.model().stored;
+        let may_have_start = stored.is_log_ruined || !stored.starts_asked.is_empty();
+        require!(has_gap && may_have_start, "ends a subscription", "before {start}");
         return Ok(());
     }
     let client = own;
