@@ -19,8 +19,6 @@ after it got the whole block, so repair then starts at once. If the trickle itse
 The fix of bug 165 added the time of a whole batch to that, which is 3 s at 8 Mbit/s. So a member now goes on asking for the tail during that time. Once the leader or three peers have given it,
 the batch has crossed, and the 400 ms count from then. Such an answer counts even if its shred is of no use, since the trickle could bring that shred first.
 
-Fewer than three peers are enough if they have over a third of the stake, since one of them is then honest. That covers five nodes with one attacker and no leader.
-
 ## Tests
 
 `on_time::a_trickle_of_shreds_does_not_put_off_the_repair_of_a_block` fails without the first fix. `…_short_of_a_late_block_leaves_it_to_the_last_resort` and the tests of bug 65 guard against repairing too soon.
@@ -31,10 +29,12 @@ Fewer than three peers are enough if they have over a third of the stake, since 
 While a block arrives over 0.9 s after its slot, each member sends up to about fifteen small requests a second. A hostile peer can answer one with the last set before the trees have brought it, and so make that node repair such a block.
 
 On slow links those requests go on while the last batch arrives. Three hostile peers that are asked within one turn of six refusals can cut the wait for that batch to 1.3 s, so that a block is repaired needlessly.
-If the leader is gone and the tail comes from under three peers with at most a third of the stake, as among four nodes with one attacker, the trickle still gains the batch's time.
-`…_on_slow_links_where_one_peer_of_four_gives_the_tail` shows that, and is expected to fail. `…_where_few_peers_can_give_the_tail` has lost its mark.
+If the leader is gone and fewer than three peers give the tail, as among five nodes with one attacker, the trickle still gains the batch's time.
+`…_on_slow_links_where_few_peers_can_give_the_tail` shows that, and is expected to fail.
 
 ## Failed tries
+
+A tail was believed from fewer than three peers if they had over a third of the stake (`3c8a1742`). The marked test then passed on four random streams, but not with `NET_SEED=4`. Why was not traced, and the rule was undone.
 
 Two were thought through. A least rate for the shreds does not help, since a member can feed a node at half the link's rate for a whole batch's time without completing a set.
 The polls for tips would need no new requests, but three answers take up to 4 s at 15% loss.

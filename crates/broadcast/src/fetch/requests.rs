@@ -96,7 +96,7 @@ const LONGEST_ATTEMPT: Duration = ms(1000);
 /// An attempt is forgotten this long after it was due to be repeated.
 const ATTEMPT_LIFETIME: Duration = ms(2000);
 
-/// It takes so many peers, over a third of the stake, or the leader, to show that a block has been sent.
+/// It takes so many peers, or the leader, to show that a block has been sent.
 const AGREEING_TAILS: usize = 3;
 
 /// What a request is for. There is at most one open request for each key.
@@ -484,12 +484,7 @@ impl Requests {
         if attempt.holders.len() < AGREEING_TAILS && !attempt.holders.contains(&from) {
             attempt.holders.push(from);
         }
-        let epoch = env.cluster.epoch(slot);
-        let holders = attempt.holders.iter().filter_map(|&it| epoch.member(it));
-        let stake: u128 = holders.map(|it| u128::from(it.stake)).sum();
-        attempt.holders.len() == AGREEING_TAILS
-            || 3 * stake > epoch.total_stake()
-            || from == env.cluster.leader(slot)
+        attempt.holders.len() == AGREEING_TAILS || from == env.cluster.leader(slot)
     }
 
     /// What `from` was asked for under `nonce`, unless more packets have already come than were
