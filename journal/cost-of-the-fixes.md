@@ -5,6 +5,8 @@ What did the fixes from `f09f8360` (*before*) to `8afbb452` (*after*) cost? The 
 
 On a quiet machine with a fast disk, the median wait rose by 1 to 2 ms, and processor time by 1 to 3%. The p99 and the wire bytes showed no steady change.
 
+[A later series](#again-at-09e873f8) takes in the fixes up to `09e873f8`. Processor time rose by 0 to 7%, the median wait by at most 2 ms, and the p99 by at most 6.
+
 ## Method
 
     sed '/^\[\[fault/,$d' scenarios/full-size.toml > no-crashes.toml
@@ -51,3 +53,41 @@ The first pair is the worst: 17 ms more at the median, 27 at the p99, and 22% mo
 
 The median rose in all six pairs, as a second sync would make it, but the sync was not timed apart from the other fixes. Three pairs cannot tell 1 to 3% of processor time from noise.
 Slower disks, where a sync costs more, and small blocks were not measured.
+
+## Again at `09e873f8`
+
+Here *before* is still `f09f8360`, and *after* is `09e873f8`. The method and the kind of machine are the same, but one machine ran both files: in its turn, a build ran without crashes and then with them.
+The host kept the cores waiting for under 0.3 s a turn, and a synced write took 0.2 to 0.3 ms. *Later wave* counts the times that a live node needed one for a block. None needed repair. Every run is below.
+
+Without crashes, **all five promises held in every run:**
+
+| seed | build | p50 | p99 | longest | wire | CPU | later wave |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1091401 | before | 60 | 157 | 197 | 1.51 | 10.9 | 256 |
+| | after | 60 | 158 | 225 | 1.50 | 10.9 | 366 |
+| 1091402 | before | 39 | 191 | 256 | 1.52 | 10.9 | 311 |
+| | after | 41 | 189 | 296 | 1.51 | 11.0 | 305 |
+| 1091403 | before | 71 | 194 | 228 | 1.51 | 11.1 | 335 |
+| | after | 73 | 198 | 210 | 1.50 | 11.6 | 445 |
+| 1091404 | before | 65 | 173 | 245 | 1.50 | 11.1 | 313 |
+| | after | 64 | 169 | 200 | 1.49 | 11.3 | 428 |
+
+With five nodes crashed, **four promises held in every run, and timeliness was not tested:**
+
+| seed | build | p50 | p99 | longest | wire | CPU | later wave |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1091411 | before | 72 | 260 | 266 | 1.58 | 12.7 | 200 |
+| | after | 40 | 266 | 375 | 1.53 | 13.2 | 333 |
+| 1091412 | before | 93 | 220 | 251 | 1.50 | 15.0 | 179 |
+| | after | 93 | 220 | 268 | 1.52 | 15.2 | 160 |
+| 1091413 | before | 101 | 228 | 300 | 1.54 | 12.9 | 393 |
+| | after | 100 | 229 | 375 | 1.54 | 13.1 | 284 |
+| 1091414 | before | 43 | 155 | 181 | 1.52 | 13.2 | 251 |
+| | after | 45 | 154 | 176 | 1.53 | 14.1 | 183 |
+
+- Processor time rose in seven pairs of eight: by 0 to 5% without crashes, and by 1 to 7% with them. The largest node's resident memory rose by 1 to 3 MB, in all eight.
+- The median moved by -1 to +2 ms, apart from one fall of 32 ms. The p99 moved by -4 to +6 ms, and the wire bytes by -3 to +1%.
+- The longest wait rose in five pairs. The worst two had crashes: from 266 to 375 ms, and from 300 to 375.
+- Without crashes, later waves were needed 33 to 43% more often in three pairs of four. With crashes, they were needed 67% more often in one pair, and less often in three.
+
+None of these changes was traced to a fix. No build ran a seed twice, so the noise within a pair is not known.
