@@ -4,4 +4,4 @@
 - **How it shows:** If a block of the chain is in neither the backup nor the archive, `kestrel recover` can leave an earlier final block held, but not rooted.
 - **Cause:** A chain has no gaps, and the recovery keeps the part with the later root.
 - **Fix:** None. Rooting the earlier part would give up the later root.
-- **Test:** Seed 1261 of that search fails. No marked test runs it yet.
+- **Test:** `an_early_root_stays_rooted_although_a_later_block_of_the_chain_is_in_no_source` runs seed 1261 of that search, and is expected to fail.

@@ -4,4 +4,4 @@
 - **How it shows:** `kestrel recover` can leave the parent of a chain's first block held, but not rooted.
 - **Cause:** A recovery roots such a parent only if some segment is lost.
 - **Fix:** None was tried.
-- **Test:** Seed 2333 of that search fails. No marked test runs it yet.
+- **Test:** `a_recovery_roots_the_held_parent_of_a_chains_first_block` runs seed 2333 of that search, and is expected to fail.

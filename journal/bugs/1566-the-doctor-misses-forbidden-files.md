@@ -4,4 +4,4 @@
 - **How it shows:** `kestrel doctor` passes a folder with old segments that the node may not open, and an S3 archive whose policy forbids only some prefixes.
 - **Cause:** It opens no old segment, and does not try those prefixes.
 - **Fix:** None was tried.
-- **Test:** None yet.
+- **Test:** `tools/doctor_passes_a_forbidden_segment.py`, which is expected to fail. No test covers the S3 policy.

@@ -144,6 +144,31 @@ fn blocks_that_never_connect_stay_within_the_limit_while_the_archive_is_down() {
     assert!(net.local_bytes() as u64 <= LIMIT_BYTES, "over its limit: {}", net.describe());
 }
 
+// Bug 1563.
+#[test]
+#[should_panic(expected = "over its limit with the parent in a connected slot")]
+fn orphans_whose_made_up_parent_has_the_slot_of_a_connected_block_stay_within_the_limit() {
+    for (kind, offset) in [("an empty", 1), ("a connected", 0)] {
+        let (mut net, limit) = (Net::with_blocks_of(ScheduleKind::Clock, 250_000), 8_000_000);
+        net.limit_bytes = Some(limit);
+        net.restart();
+        net.archive.shelf().fault = Some(ArchiveFault::Down);
+        net.grow(1, false);
+        let parent = BlockRef::made_up(Slot(net.slot.0 + offset), 1);
+        net.wait(1);
+        for _ in 0..80 {
+            net.tip = Some(parent);
+            net.grow(1, false);
+            let bytes = net.local_bytes() as u64;
+            assert!(
+                bytes <= limit,
+                "over its limit with the parent in {kind} slot: {}",
+                net.describe()
+            );
+        }
+    }
+}
+
 /// The archive is down, and blocks that never connect have had all their room. The next block begins another chain.
 fn full_of_orphans() -> Net {
     let mut net = Net::new(ScheduleKind::Clock);
@@ -766,11 +791,15 @@ fn key(node: usize) -> SecretKey {
 
 impl Net {
     fn new(schedule: ScheduleKind) -> Self {
+        Self::with_blocks_of(schedule, BLOCK_BYTES)
+    }
+
+    fn with_blocks_of(schedule: ScheduleKind, block_bytes: usize) -> Self {
         let validators = (0..NODES).map(|node| {
             Validator::new(key(node).public(), 1, ([10, 0, 0, node as u8 + 1], 8000).into())
         });
         let mut file = ValidatorFile::new(ClusterId([9; 32]), GENESIS_MS, validators.collect());
-        (file.schedule, file.max_block_bytes) = (schedule, BLOCK_BYTES);
+        (file.schedule, file.max_block_bytes) = (schedule, block_bytes);
         if schedule.is_clock() {
             file.leaders = vec![key(0).public()];
         }
@@ -782,7 +811,7 @@ impl Net {
             archive: FrailArchive::new(1),
             processes: Vec::new(),
             is_cut_off: false,
-            block_bytes: BLOCK_BYTES,
+            block_bytes,
             limit_bytes: Some(LIMIT_BYTES),
             archive_step: Duration::ZERO,
             now: BEGINNING,

@@ -336,3 +336,17 @@ fn a_bad_sector_in_an_object_costs_no_block_in_the_rest_of_its_page() {
 fn a_late_joiner_keeps_its_chain_if_only_the_checkpoint_knows_its_first_block() {
     search(1003..1004);
 }
+
+// Bug 1564.
+#[test]
+#[should_panic(expected = "lacks rooted blocks: [BlockRef { slot: Slot(1),")]
+fn an_early_root_stays_rooted_although_a_later_block_of_the_chain_is_in_no_source() {
+    search(1261..1262);
+}
+
+// Bug 1565.
+#[test]
+#[should_panic(expected = "lacks rooted blocks: [BlockRef { slot: Slot(1),")]
+fn a_recovery_roots_the_held_parent_of_a_chains_first_block() {
+    search(2333..2334);
+}
