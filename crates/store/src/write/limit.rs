@@ -83,7 +83,9 @@ impl Limit {
         let is_low = self.space == DiskSpace::Low;
         let room = if is_low { 0 } else { self.room_for_bulk() };
         // The last segment cannot move, so waiting would not make room.
-        if local_bytes.saturating_add(len) <= room || local_bytes <= self.segment_bytes() {
+        let is_all_in_last = local_bytes <= self.segment_bytes()
+            || (self.sealed_bytes == 0 && self.counted_to > 0 && !is_low);
+        if local_bytes.saturating_add(len) <= room || is_all_in_last {
             (self.credit, self.waiting_since) = (0, None);
             return true;
         } else if self.credit > 0 && (is_low || local_bytes > self.bytes) {
@@ -193,6 +195,16 @@ mod tests {
         };
         assert!(admits(false, 150_000_000) && admits(true, 127_000_000));
         assert!(!admits(true, 128_000_000));
+    }
+
+    // Bug 1362.
+    #[test]
+    fn a_bulk_write_does_not_wait_for_a_last_segment_that_one_large_set_has_overfilled() {
+        let mut limit = Limit::new(400_000);
+        for (sealed_bytes, is_admitted) in [(0, true), (24_000, false)] {
+            limit.note_count(sealed_bytes, 7);
+            assert_eq!(limit.admits(Instant::now(), 156_000, 132_000, true), is_admitted);
+        }
     }
 
     // Bug 726.
