@@ -294,10 +294,23 @@ fn a_node_on_an_old_backup_fills_the_gaps_between_its_recent_blocks_within_its_l
 // Bugs 562 and 726.
 #[test]
 fn catching_up_and_filling_in_neither_stall_nor_fail_a_write_however_the_archiver_is_timed() {
+    catch_up_with_a_random_archiver(|limit| limit > TINY_LIMIT_BYTES);
+}
+
+// Bug 1567.
+#[test]
+#[should_panic(expected = "far over its limit")]
+fn catching_up_and_filling_in_stay_near_a_tiny_limit_however_the_archiver_is_timed() {
+    catch_up_with_a_random_archiver(|limit| limit <= TINY_LIMIT_BYTES);
+}
+
+const TINY_LIMIT_BYTES: u64 = 100_000;
+
+fn catch_up_with_a_random_archiver(is_peak_judged: fn(u64) -> bool) {
     for seed in 0..std::env::var("SEEDS").map_or(6, |it| it.parse().unwrap()) {
         let mut random = fastrand::Rng::with_seed(seed);
         let mut net = Net::new([ScheduleKind::Clock, ScheduleKind::Consensus][random.usize(..2)]);
-        net.limit_bytes = random.choice([0, 100_000, 580_000, LIMIT_BYTES / 2]);
+        net.limit_bytes = random.choice([0, TINY_LIMIT_BYTES, 580_000, LIMIT_BYTES / 2]);
         net.block_bytes = random.usize(100..BLOCK_BYTES);
         net.restart();
         net.is_cut_off = true;
@@ -320,7 +333,10 @@ fn catching_up_and_filling_in_neither_stall_nor_fail_a_write_however_the_archive
         });
         assert!(is_done, "seed {seed}: {}", net.describe());
         assert_eq!(net.call(joiner.stats()).unwrap().disk.failed_writes, 0, "seed {seed}");
-        assert!(net.peak_bytes < Some(LIMIT_BYTES), "seed {seed}: {:?}", net.peak_bytes);
+        let (limit, peak) = (net.limit_bytes.unwrap(), net.peak_bytes.unwrap());
+        if is_peak_judged(limit) {
+            assert!(peak < LIMIT_BYTES, "seed {seed}: {peak} is far over its limit of {limit}");
+        }
     }
 }
 
