@@ -8,3 +8,5 @@
 - **What is left:** An index that an earlier release wrote has no marks, until a recovery rebuilds it. A drop is remembered only for the next 4,096.
 - **Test:** `a_recovery_makes_up_for_a_damaged_object_that_the_checkpoint_covers`, which was expected to fail before.
 - **Cost:** 48 bytes of the index for each such segment, whose blocks every recovery reads. Each completed block is looked for among those drops.
+
+A later probe of the store found that a block which was archived, pruned, stored again and then damaged stays damaged, even after an adoption. The likely cause is that `is_worse` in `recovery/replay.rs` compares only held copies.
