@@ -4,7 +4,7 @@
 //! [tag](Tag) of the next, so each copy's segments form a *line*. The folder's line is one that its own files and
 //! records do not contradict. If several lines go on from those, it is the one with the latest root.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use kestrel_shred::Slot;
@@ -110,11 +110,14 @@ impl Lineage<'_> {
             let (named, is_local) = (self.named.remove(&segment), self.is_local(segment));
             let is_named =
                 |it: &Version| named.as_ref().is_some_and(|named| it.object == Some(named.id));
+            let fits = |it: &Version| {
+                it.is_possible
+                    && may_match(it.seal, label)
+                    && self.may_follow_named(&versions, segment, it)
+            };
             let allowed = rivals.iter().enumerate().filter(|(_, it)| match is_local {
                 true => it.is_possible,
-                false => {
-                    is_named(it) || is_vouched(it) || it.is_possible && may_match(it.seal, label)
-                }
+                false => is_named(it) || is_vouched(it) || fits(it),
             });
             let best = allowed.max_by_key(|&(place, it)| {
                 (is_named(it), is_vouched(it), wanted.contains(&(segment, place)))
@@ -129,6 +132,27 @@ impl Lineage<'_> {
         Ok(chosen)
     }
 
+    /// Whether a version can descend from the last object before it that the records name. One that cannot is of
+    /// another line, even if the folder's own has nothing with that number.
+    fn may_follow_named(&self, versions: &Versions, segment: u32, version: &Version) -> bool {
+        let last = self.named.range(..segment).next_back();
+        // A file outranks a name, and `is_possible` has heeded it.
+        let Some((&number, named)) =
+            last.filter(|it| versions.contains_key(it.0) && !self.is_local(*it.0))
+        else {
+            return true;
+        };
+        let mut ancestors = BTreeSet::from_iter(&version.after);
+        while let Some((earlier, place)) = ancestors.pop_last().filter(|it| it.0 >= number) {
+            let ancestor = &versions[earlier][*place];
+            if ancestor.object == Some(named.id) {
+                return true;
+            }
+            ancestors.extend(&ancestor.after);
+        }
+        false
+    }
+
     fn is_local(&self, segment: u32) -> bool {
         self.local.binary_search(&segment).is_ok()
     }
@@ -138,9 +162,7 @@ impl Lineage<'_> {
         let listed = self.objects.listed.range(first..).map(|(&segment, _)| segment);
         let numbers = listed.flat_map(|it| [it.saturating_sub(1).max(first), it, it + 1]);
         let mut versions = Versions::new();
-        for segment in
-            std::collections::BTreeSet::from_iter(numbers.chain(self.local.last().copied()))
-        {
+        for segment in BTreeSet::from_iter(numbers.chain(self.local.last().copied())) {
             let mut rivals = self.rivals(segment)?;
             for version in &mut rivals {
                 let is_allowed = link_back(&versions, segment, version);

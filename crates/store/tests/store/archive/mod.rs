@@ -4,6 +4,7 @@ mod backups;
 mod evidence;
 mod full_disk;
 mod identity;
+mod lines;
 mod moving;
 mod pruning;
 mod reading;
