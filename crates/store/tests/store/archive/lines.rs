@@ -23,6 +23,7 @@ fn an_object_of_another_line_does_not_take_the_place_of_a_lost_segment() {
     first.root(&blocks[..20]);
     first.settle();
     let mut first = from_identity(&first);
+    let backup = first.restart();
     first.root(&blocks[first.reader.root().unwrap().slot.0 as usize + 1..25]);
     first.settle();
 
@@ -32,10 +33,13 @@ fn an_object_of_another_line_does_not_take_the_place_of_a_lost_segment() {
         second.settle();
         let objects = first.archive.shelf().objects.clone();
         let moved = first.reader.archived_before().max(second.reader.archived_before());
-        let (found, expected) = (from_identity(&first), &blocks[..moved.0 as usize]);
-        found.assert_reads(expected);
-        // The record that roots the last of them may not have moved.
-        assert!(found.reader.root() >= Some(expected[expected.len() - 2].info.block));
-        first.archive.shelf().objects = objects;
+        let expected = &blocks[..moved.0 as usize];
+        for recover in [from_identity, recovered] {
+            let found = recover(&backup);
+            found.assert_reads(expected);
+            // The record that roots the last of them may not have moved.
+            assert!(found.reader.root() >= Some(expected[expected.len() - 2].info.block));
+            first.archive.shelf().objects = objects.clone();
+        }
     }
 }
