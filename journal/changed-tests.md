@@ -133,8 +133,21 @@ These were read in the same way, by a model that wrote none of them and ran noth
 | `beyond_loopback_a_node_needs_tls_…` | clients | It wants exit code 2 in place of 1, as the guide gives when no node answers (1324). |
 | `too_many` in `verdicts.rs` | replays | Its gaps are uneven, since equal ones now take one run (1115). It overflows as many runs, and a new test has equal gaps. |
 | the scripts of bugs 722 and 1034 | disks | All three have lost `sometimes`. In `known_722_…` the chain goes on for 25 s after the outage, and not 10. That gives the node 15 s more, but under load, which its author found to make the bug show. |
-| the marked tests of bugs 138, 652, 734, 743, 1079, 1137 and 1139 | several | They have lost their marks, with the same workloads, seeds and limits. That of 1139 has one more assertion. |
+| the marked tests of bugs 138, 652, 734, 743, 1079, 1137 and 1139 | several | They have lost their marks, with the same workloads, seeds and limits. That of 1139 has one more assertion. That of 138 has since got its mark back. |
 | `a_node_without_a_slots_epoch_takes_its_proof_…`, `assert_is_fed_beside_a_dead_address` | evidence, followers | Their bodies are shared with new tests, and run the same cases. |
 | the explorer's `Cuts` | checks | Its excuse for a full disk has moved into the model, and is no wider (754). |
 | `FrailDisk`, `FillingDisk` and the store's contract | several | They have new faults, which are off by default, and one more field. |
 | the tests of bugs 1280, 1347 and 1349, and the scripts of 1349, 1520 and 1521 | signing | They have a wait for the term, another case, other settings for a host, or options that are off by default. The assertions are the same. |
+
+## Changes after `d1352c34`
+
+These too were read by a model that wrote none of them and ran nothing.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `catching_up_and_filling_in_neither_stall_nor_fail_a_write_…` | `2c460749` | **Weaker.** Its bound on the peak under limits of 0 and 100 kB has moved to a test that is expected to fail. The old test was right, and seed 5 once passed, so this marks an unfixed regression (1567). The marked test stops at its first failing seed and accepts any excess, so the sweep no longer bounds those peaks. The seeds, workload and other assertions are the same. |
+| `a_trickle_does_not_put_off_repair_on_slow_links_where_few_peers_…` | `c1dc616c` | **Weaker**, because the fix was undone: it is expected to fail again (138), and the marked case of one peer is gone. The file is exactly as it was before that fix. |
+| the explorer's `start_anew` | `81ec0cee` | Stricter: the excuse now wants a ruined log or a start that was asked for. Any such start will do, not only the one reported, and it still forgets the subscriber's place in every lane. |
+| `an_empty_disk_catches_up_to_a_cut_or_starts_from_it` | `81ec0cee` | Stricter: the half that catches up has live peers again. The start's half still restarts them. The assertions are the same. |
+| `peers_slot_is_a_false_floor.py` | `ba0b21d9` | Stricter: it always runs nodes, follows the guide's present floor, wants a block in the next turn, and has lost `sometimes` (1343). Its workload differs: four nodes, no root, and a leader that is deaf after its restart. It tries only a lead of one slot. |
+| `Net::new` in `disk_trouble.rs` | `4d90dc84` | As strict. The size of a block is a parameter, and the older tests keep theirs. |
