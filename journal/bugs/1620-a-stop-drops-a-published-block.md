@@ -1,0 +1,8 @@
+# Bug 1620: a stop drops a published block (open)
+
+- **Found by** an independent test of the library, on real processes at `7af1a356`.
+- **How it shows:** A program that embeds a transport publishes 1 MB, and calls `shutdown` once `publish` has returned. For 3 of 30 blocks, none of fifteen peers
+  could then get the block. With a wait of 200 ms before the shutdown, none of 40 was lost. `publish` promises that every shred has been sent.
+- **Cause:** A block counts as sent, and its caller is answered, once its last shreds are in the outbox. Dropping `SendThreads` then throws away what waits for them.
+- **Fix:** None was tried.
+- **Test:** `library/stop_drops_a_published_block.py`, which is expected to fail.
