@@ -1,0 +1,10 @@
+# Bug 1640: on a nearly full disk, fetching waits for another write (open)
+
+- **Found by** an independent test of the operator's tools, on real processes.
+- **Seen:** A node had a working archive and a nearly full disk, and the chain paused. Blocks whose objects were lost gave `DATA_LOSS` for the whole wait of 40 to 60 s,
+  although a peer had them. They were fetched as soon as a root was named. It first showed on XFS after `kestrel archive adopt`.
+- **Cause:** On such a disk, `Limit::admits` gives a bulk write room only while the folder is within one segment's size, or after a move. It counts the two pages of the next frame.
+  So if a commit ends under two pages short of that size, the write is put off, and nothing seals the segment so that it could move.
+  The fix of bug 1362 leaves out a nearly full disk. Catching up and filling in take the same path, but catching up was not seen to stall, and filling in was not tried.
+- **Fix:** None yet.
+- **Test:** `just bugs -k 1640` is expected to fail.
