@@ -72,9 +72,13 @@ impl Block {
 
     /// The cluster's number of lanes in two bytes, and then the signed header of each set.
     pub fn headers(&self) -> Vec<u8> {
-        let headers = self.sets.iter().flat_map(|set| set.header().to_signed_bytes());
-        (self.lanes.count() as u16).to_le_bytes().into_iter().chain(headers).collect()
+        stored_headers(self.lanes, self.sets.iter().flat_map(|set| set.header().to_signed_bytes()))
     }
+}
+
+/// Gives the bytes of a block's `signed` headers the form of [`Block::headers`].
+pub(crate) fn stored_headers(lanes: Lanes, signed: impl IntoIterator<Item = u8>) -> Vec<u8> {
+    (lanes.count() as u16).to_le_bytes().into_iter().chain(signed).collect()
 }
 
 #[cfg(test)]

@@ -4,10 +4,12 @@
 //! of its own, so that no client can keep another from reading. Calls without the token are bounded by their admission.
 
 use std::collections::BTreeMap;
+use std::mem::take;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use futures_util::stream::{self, Stream, StreamExt};
+use bytes::Bytes;
+use futures_util::stream::{self, Stream, StreamExt, TryStreamExt};
 use kestrel_node::{BlockReader, Error};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{Instant, sleep_until};
@@ -15,7 +17,7 @@ use tonic::{Extensions, Status};
 
 use super::admission::connection_of;
 use super::connections::{ConnectionId, Held};
-use crate::proto::GetBlockResponse;
+use crate::proto::{BlockPart, GetBlockResponse};
 
 /// The places that a listener's connections share. Further calls wait for one.
 const SHARED_PLACES: usize = 256;
@@ -86,8 +88,8 @@ impl Readings {
             place = own.take() => place,
             place = self.shared.take() => place,
             () = self.stalled(&own) => return Err(Status::resource_exhausted(format!(
-                "{SHARED_PLACES} calls of GetBlock or GetBlocks have been left unread, or wait for the archive; \
-                 read or cancel them"
+                "{SHARED_PLACES} calls of FetchBlock, GetBlock or GetBlocks have been left unread, or wait for the \
+                 archive; read or cancel them"
             ))),
         };
         let reading = Reading { place: Some(place.into()), ahead: self.ahead.clone() };
@@ -113,7 +115,7 @@ impl Readings {
 }
 
 impl Reading {
-    fn note_move(&self) {
+    pub(super) fn note_move(&self) {
         self.place.iter().for_each(|it| _ = it.among.moved_at.send_replace(Instant::now()));
     }
 
@@ -125,16 +127,31 @@ impl Reading {
         let (info, rooted, lane) =
             (reader.info().into(), reader.is_rooted(), reader.lane().0.into());
         let first = GetBlockResponse { info: Some(info), rooted, lane, ..Default::default() };
-        let rest = stream::try_unfold((reader, self, None), async |(mut reader, call, ahead)| {
+        let message = |(data, _)| GetBlockResponse { data, ..Default::default() };
+        stream::iter([Ok(first)]).chain(self.data(reader).map_ok(message))
+    }
+
+    /// The parts that give a stored block with its `headers`.
+    pub(super) fn parts(
+        self,
+        reader: BlockReader,
+        headers: Vec<u8>,
+    ) -> impl Stream<Item = Result<BlockPart, Error>> {
+        let (info, lane) = (Some(reader.info().into()), reader.lane().0.into());
+        let mut first = BlockPart { info, headers: headers.into(), lane, ..Default::default() };
+        self.data(reader).map_ok(move |(data, last)| BlockPart { data, last, ..take(&mut first) })
+    }
+
+    /// Each set's bytes, and whether it is the last.
+    fn data(self, reader: BlockReader) -> impl Stream<Item = Result<(Bytes, bool), Error>> {
+        stream::try_unfold((reader, self, None), async |(mut reader, call, ahead)| {
             call.note_move();
             let ahead = ahead.or_else(|| call.ahead.clone().try_acquire_owned().ok());
             let data = match ahead {
                 Some(_) => reader.next().await?,
                 None => reader.next_without_reading_ahead().await?,
             };
-            let part = data.map(|data| GetBlockResponse { data, ..Default::default() });
-            Ok(part.map(|part| (part, (reader, call, ahead))))
-        });
-        stream::iter([Ok(first)]).chain(rest)
+            Ok(data.map(|data| ((data, reader.is_at_end()), (reader, call, ahead))))
+        })
     }
 }

@@ -6,7 +6,7 @@ use kestrel_protocol::{BlockInfo, Protocol, Time};
 use kestrel_shred::{BlockId, BlockRef, Lane, Lanes, PublicKey, Set, Slot};
 use kestrel_store::{BlockSets, Error as StoreError, Reader};
 
-use crate::block::Block;
+use crate::block::{Block, stored_headers};
 use crate::client::numbering::InSlots;
 use crate::disk::reads::Reads;
 use crate::error::Error;
@@ -45,6 +45,7 @@ pub struct BlockReader {
     run: std::vec::IntoIter<Set>,
     /// How many sets have been returned.
     returned: usize,
+    is_at_end: bool,
     ahead: Ahead,
 }
 
@@ -88,7 +89,7 @@ impl BlockReader {
             }
         };
         let (run, reads) = (run.into_iter(), reads.clone());
-        Ok(Self { lanes, info, rooted, can_deny, reads, run, returned: 0, ahead })
+        Ok(Self { lanes, info, rooted, can_deny, reads, run, returned: 0, is_at_end: false, ahead })
     }
 
     /// The block's name, its parent and its length.
@@ -104,6 +105,11 @@ impl BlockReader {
     /// Whether the block was on the rooted chain when it was opened.
     pub fn is_rooted(&self) -> bool {
         self.rooted
+    }
+
+    /// Whether the block's last part has been returned.
+    pub fn is_at_end(&self) -> bool {
+        self.is_at_end
     }
 
     /// The next part of the block, or `None` after the last. If the call is cancelled, no part is
@@ -133,6 +139,7 @@ impl BlockReader {
         loop {
             if let Some(set) = self.run.next() {
                 self.returned += 1;
+                self.is_at_end = set.header().last;
                 return Ok(Some(set));
             }
             let read = match &mut self.ahead {
@@ -181,6 +188,17 @@ impl BlockReader {
             sets.push(set);
         }
         Ok(Block { lanes: self.lanes, sets: sets.into() })
+    }
+
+    /// The [headers](Block::headers) of the parts that are left. It reads those, but holds only one at a time,
+    /// and calls `progress` after each.
+    pub async fn into_headers(mut self, mut progress: impl FnMut()) -> Result<Vec<u8>, Error> {
+        let mut signed = Vec::new();
+        while let Some(set) = self.next_of(Amount::OneSet).await? {
+            signed.extend(set.header().to_signed_bytes());
+            progress();
+        }
+        Ok(stored_headers(self.lanes, signed))
     }
 
     /// All the bytes that are left.

@@ -158,3 +158,18 @@ fn a_device_that_refuses_gso_ends_it_and_a_narrow_route_does_not() {
         assert_eq!(sender.socket.has_gso(), had_gso && keeps_gso);
     }
 }
+
+// Bug 1620.
+#[test]
+fn what_waits_for_a_send_thread_at_a_stop_is_sent() {
+    for _ in 0..20 {
+        let (peer, mut outbox) = (bind(), Outbox::new(Arc::new(bind()), 1));
+        outbox.addresses = [peer.address()].into();
+        let (to, shred) = (Destination::Member(ValidatorIndex(0)), Bytes::from(vec![0; 1400]));
+        (0..1000).for_each(|n| outbox.push_for(to, Datagrams::Raw(shred.clone()), n < 500));
+        assert!(outbox.flush(Duration::ZERO));
+        let counters = outbox.sender.counters.clone();
+        drop(outbox);
+        assert_eq!(counters.packets.load(Relaxed), 1000);
+    }
+}

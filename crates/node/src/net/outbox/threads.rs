@@ -26,6 +26,9 @@ const MAX_QUEUED_BYTES: [usize; RANKS] = [32 << 20, 24 << 20, 16 << 20];
 /// How long a thread waits for room in the socket buffer, before it drops its chunk.
 const SEND_BUFFER_TIMEOUT: Duration = Duration::from_millis(100);
 
+/// How long a thread goes on sending after it has seen a stop. Only a link that is slower than declared needs more.
+const TIME_TO_STOP: Duration = Duration::from_secs(2);
+
 /// A short datagram counts for this much while it waits, which is about the memory that it takes.
 const LEAST_QUEUED_BYTES: usize = 256;
 
@@ -101,8 +104,8 @@ impl Shared {
         }
     }
 
-    /// Waits for the most urgent chunk; `None` once there will be no more.
-    fn next(&self) -> Option<Chunk> {
+    /// Waits for the most urgent chunk, and says whether the backlog is closed. `None` once there will be no more.
+    fn next(&self) -> Option<(Chunk, bool)> {
         let mut backlog = self.backlog();
         backlog.busy_threads -= 1;
         let is_idle = |it: &mut Backlog| it.bytes == 0 && !it.is_closed;
@@ -111,12 +114,27 @@ impl Shared {
         let chunk = backlog.chunks.iter_mut().find_map(VecDeque::pop_front)?;
         backlog.bytes -= chunk.bytes;
         backlog.time_to_send -= chunk.time_to_send;
+        let is_closed = backlog.is_closed;
         self.wake_one_if_wanted(backlog);
-        Some(chunk)
+        Some((chunk, is_closed))
+    }
+
+    /// The life of a send thread.
+    fn serve(&self, sender: &mut Sender) {
+        self.backlog().busy_threads += 1;
+        let mut closed_at = None;
+        while let Some((chunk, is_closed)) = self.next() {
+            if is_closed && closed_at.get_or_insert_with(Instant::now).elapsed() > TIME_TO_STOP {
+                sender.give_up(&chunk.pile, chunk.unsent);
+            } else {
+                chunk.send(sender);
+            }
+        }
     }
 }
 
-/// Dropping this drops what waits, and waits for the threads, so that the port is free afterwards.
+/// Dropping this lets the threads send what waits, since its callers may have been told that it has left.
+/// The port is free afterwards.
 pub(super) struct SendThreads {
     shared: Arc<Shared>,
     pub(super) running: Joiner,
@@ -159,10 +177,7 @@ impl SendThreads {
     /// If the system refuses a thread, the next hand-over tries again.
     fn start(&mut self, mut sender: Sender) {
         let shared = self.shared.clone();
-        let serve = move || {
-            shared.backlog().busy_threads += 1;
-            std::iter::from_fn(|| shared.next()).for_each(|it| it.send(&mut sender));
-        };
+        let serve = move || shared.serve(&mut sender);
         self.running.0.extend(thread::Builder::new().name("kestrel-send".into()).spawn(serve));
     }
 
@@ -184,7 +199,6 @@ impl SendThreads {
 
 impl Drop for SendThreads {
     fn drop(&mut self) {
-        self.backlog().chunks = Default::default();
         self.close();
     }
 }
