@@ -8,3 +8,9 @@
 - **Cost:** None.
 - **What is left:** A term that `f09f8360` stored names nobody, and to guess could undo a true handover. A `spare_key_file` and `take-over --force` end it.
   `a_validator_does_not_go_by_another_validators_term_that_an_earlier_release_has_stored` is expected to fail.
+
+## Why the rest has no fix
+
+A term of `f09f8360` has a number, a floor and the successor's spare key, which no epoch lists. Nothing else in that folder names its validator, and that release kept nothing of a handover outside the folder.
+So a first host that starts on a copy of such a folder cannot tell whether it is the host that handed over, moved to a new disk, or another validator. The first must stand by even while it hears nobody, so both do.
+The slots that the folder has led are no proof either way, since a copy carries on those of the folder that it was made from, and a host can hand over before it has led any.

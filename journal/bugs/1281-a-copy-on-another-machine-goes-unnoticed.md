@@ -6,3 +6,8 @@
 - **Fix:** None was built. To ask the peers tells nothing while they are down, and a cluster's first node must be ready alone.
   To refuse the copy would stop every cluster that is spread over machines, and to drop the note would break the quick start of `f09f8360`.
 - **Test:** `a_copy_that_cannot_reach_the_original_folder_ends_the_word_that_no_block_is_final` is expected to fail.
+
+## Why there is no fix that keeps the quick start
+
+A node's first start reads the original folder, which a copy out of reach cannot change, and hears nothing while the copy's node is down or cut off.
+That is exactly the input of a new cluster's first node. So either both take it that no block is final, or the quick start needs `set-root --none`.

@@ -7,4 +7,4 @@
 - **Test:** `a_signer_does_not_finish_an_interrupted_handover_unasked`, and `just bugs -k 1520`.
 - **Cost:** The validator of term 1 needs a plain `take-over` if it has lost both its folder and its record.
   After an interrupted handover, any spare needs `--force` even on the same signer, which cannot know whether some host signs by itself.
-- **What is left:** [Bug 1432](1432-a-term-that-was-only-heard-of-is-granted.md).
+- **Since then:** With the fix of [bug 1432](1432-a-term-that-was-only-heard-of-is-granted.md), a handover puts its term in the record again, as hearsay.

@@ -6,4 +6,4 @@
 - **Fix:** The record says that the host has given way. Only a takeover or another term ends that.
 - **Test:** `a_signer_that_knows_only_the_earlier_term_does_not_undo_giving_way`, and `just bugs -k 1521`.
 - **Cost:** A spare that has given way to a thief of its transport key (735) needs a `take-over`.
-- **Limit:** The data folder has only the doubt. So a host whose record is lost or cannot be written still goes by its signer.
+- **Since then:** The data folder has it too ([bug 1527](1527-a-lost-record-undoes-giving-way.md)).

@@ -93,7 +93,8 @@ fn resume_tenure(
     now: Time,
 ) -> Tenure {
     let validator = host.validator.key;
-    let mut logged = Trace { term: stored.term, needs_record: stored.term_has_record };
+    let mut logged =
+        Trace { term: stored.term, needs_record: stored.term_has_record, notes: stored.term_notes };
     if stored.term_of.is_some_and(|it| it != validator) {
         logged = Trace::default();
         protocol.ignore_stored_term();
@@ -110,9 +111,10 @@ fn resume_tenure(
         // A new process needs a floor anyway, and a new data folder is how one that is too high is removed.
         None => (tenure.term().map(|it| Term { floor: Slot(0), ..it }), Some(validator)),
     };
-    let known = Trace { term, needs_record: needs_record || tenure.is_saved() };
+    let known =
+        Trace { term, needs_record: needs_record || tenure.is_saved(), notes: tenure.notes() };
     if known != logged {
-        protocol.record_term(known.term, known.needs_record, term_of);
+        protocol.record_term(known.term, known.needs_record, term_of, known.notes);
     }
     tenure
 }

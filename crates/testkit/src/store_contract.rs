@@ -369,6 +369,7 @@ impl History {
                 floor: Slot(4),
             }),
             term_has_record: true,
+            term_notes: kestrel_protocol::TermNotes { has_given_way: true, learned_at: Some(6) },
             term_of: Some(kestrel_shred::PublicKey([5; 32])),
             starts: Vec::from_iter(start),
             fill_from,

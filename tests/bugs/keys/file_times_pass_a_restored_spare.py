@@ -1,11 +1,13 @@
 """1560: a spare that has handed over signs again if its backup from $LAST_KESTREL is restored by a parallel copy.
 
 The copier makes all files before it fills any, and keeps no times. In the control it finishes each before it makes the next.
+With --in-place it writes into the old files, keeps times, and deletes what the backup lacks, like `rsync -a --inplace --delete`.
 """
 
 import os
 import shutil
 import subprocess
+import sys
 import time
 from pathlib import Path
 
@@ -13,6 +15,11 @@ import keysrig as rig
 
 
 def restore(backup: Path, to: Path) -> None:
+    if "--in-place" in sys.argv and not rig.CONTROL:
+        later = [it for it in to.rglob("*") if not (backup / it.relative_to(to)).exists()]
+        subprocess.run(["rm", "-rf", *later], check=True)
+        subprocess.run(["cp", "-aT", backup, to], check=True)
+        return
     shutil.rmtree(to)
     if not rig.CONTROL:
         subprocess.run(["cp", "-rT", "--attributes-only", backup, to], check=True)

@@ -2,7 +2,7 @@
 
 By default that directory is open only to the signer's user. With --read-only the node sees it on a read-only mount, the operator writes
 the record that the node asks for, and that record is then lost, as after `rsync -a --delete` from a backup of the unused key.
-In the control the node may write there.
+Either way, the operator does what a refusal says. In the control the node may write there.
 """
 
 import os
@@ -39,6 +39,12 @@ def trial(folder: Path) -> tuple[bool, str]:
         rig.KESTREL = folder / "bound-by-permissions"
         rig.KESTREL.write_text(f'#!/bin/sh\nexec setpriv --inh-caps=-all --bounding-set=-dac_override,-dac_read_search "{kestrel}" "$@"\n')
         rig.KESTREL.chmod(0o755)
+        node = rig.spawn("node", "--config", host.config, log=host.folder / "log")
+        rig.until(lambda: node.poll() is not None or (host.folder / "api.sock").exists(), "the node")
+        node.terminate()
+        node.wait()
+        if remedy := re.search(r"run `(mkdir .*?)`", host.log()):
+            sh(f"{remedy[1]} && chmod 755 {records}")
     elif not rig.CONTROL:
         mount = f"mount --bind -o ro {records} {records}"
         sh(mount)

@@ -83,6 +83,14 @@ impl Hosts {
         self.start(host).await;
     }
 
+    /// Starts a host on a copy of all its files.
+    async fn restore(&self, host: u16, backup: &str) {
+        let folder = format!("node-{host}");
+        std::fs::remove_dir_all(self.net.borrow().path(&folder)).unwrap();
+        copy(&self.net.borrow(), backup, &folder);
+        self.start(host).await;
+    }
+
     /// Copies the signing key and its records to `folder`, and says there that slot 5 is the highest.
     fn copy_key(&self, folder: &str, keeps_term: bool) {
         let net = self.net.borrow();
@@ -379,7 +387,7 @@ async fn a_record_whose_signers_have_all_stopped_fences_only_once_the_validator_
 // Bug 1280. The spares' signers are left running on the old copy.
 #[tokio::test]
 async fn a_record_does_not_fence_a_validator_whose_signer_was_stopped_or_replaced_for_a_move() {
-    for signal in [Some(Signal::TERM), Some(Signal::INT), None] {
+    for signal in [Some(Signal::TERM), Some(Signal::INT), Some(Signal::HUP), None] {
         let hosts = Hosts::launch(1, true).await;
         let validator = if signal == Some(Signal::INT) { OTHER } else { OLD };
         if validator == OTHER {
@@ -451,7 +459,7 @@ async fn a_record_does_not_fence_a_host_with_another_signer_to_which_its_own_has
     hosts.copy_key("far", true);
     hosts.start_signer_in("far", OTHER).await;
     hosts.at(OTHER, "take-over --from node-0/node.toml").ok();
-    hosts.until_record_fences_nobody().await;
+    hosts.until(SPARE, |status| status.term.is_some()).await;
     hosts.at(SPARE, "take-over").says(1, "cannot fence the validator");
     hosts.at(SPARE, "take-over --from node-4/node.toml").says(0, "in term 2");
     hosts.publish(SPARE, 6).await;
@@ -465,7 +473,6 @@ async fn a_signer_does_not_finish_an_interrupted_handover_unasked() {
     hosts.start_signer(SPARE).await;
     let again = "take-over --from node-0/node.toml";
     hosts.at(SPARE, again).says(1, "the handover was interrupted");
-    // The record learns the term when the old host's signer connects.
     for host in [OLD, SPARE] {
         hosts.start_signer(host).await;
     }
@@ -476,7 +483,6 @@ async fn a_signer_does_not_finish_an_interrupted_handover_unasked() {
 
 // Bug 1432.
 #[tokio::test]
-#[should_panic(expected = "two hosts are the validator")]
 async fn a_record_that_has_only_heard_of_a_handover_does_not_finish_it_beside_a_forced_host() {
     let hosts = Hosts::launch(1, true).await;
     hosts.copy_key("far", true);
@@ -489,11 +495,67 @@ async fn a_record_that_has_only_heard_of_a_handover_does_not_finish_it_beside_a_
     assert!(!ran.mentions("the node is the validator"), "two hosts are the validator");
 }
 
-// Bug 1521.
+// Bug 1432.
+#[tokio::test]
+async fn a_spare_that_has_missed_terms_finishes_an_interrupted_handover_only_by_force() {
+    let hosts = Hosts::launch(1, true).await;
+    hosts.stop_signer(SPARE).await;
+    hosts.at(OTHER, "take-over").says(0, "in term 1");
+    let bid = hosts.client(SPARE).await.bid().await.unwrap();
+    hosts.client(OTHER).await.hand_over(bid).await.unwrap();
+    for host in [OTHER, SPARE] {
+        hosts.start_signer(host).await;
+    }
+    hosts.assert_refuses(SPARE, 1, "stands by").await;
+    hosts.kill(OTHER);
+    hosts.at(SPARE, "take-over").says(1, "cannot fence the validator");
+    hosts.at(SPARE, "take-over --force --floor 2").says(0, "in term 2");
+    hosts.sign(SPARE, 2).await.unwrap();
+}
+
+// Bug 1680.
+#[tokio::test]
+async fn a_signer_confirms_a_restored_spares_term_only_if_it_can_vouch_for_that() {
+    let hosts = Hosts::launch(1, true).await;
+    hosts.copy_key("far", true);
+    hosts.copy_key("new", false);
+    hosts.start_signer_in("far", OTHER).await;
+    hosts.at(SPARE, "take-over").says(0, "in term 1");
+    hosts.kill(SPARE);
+    copy(&hosts.net.borrow(), "node-3", "backup");
+    hosts.restore(SPARE, "backup").await;
+    hosts.start_signer(SPARE).await;
+    hosts.sign(SPARE, 1).await.unwrap();
+
+    hosts.at(OTHER, "take-over --from node-3/node.toml").says(0, "in term 2");
+    hosts.until_record_fences_nobody().await;
+    hosts.kill(OTHER);
+    for folder in ["node-0", "new"] {
+        hosts.kill(SPARE);
+        hosts.restore(SPARE, "backup").await;
+        hosts.start_signer_in(folder, SPARE).await;
+        hosts.assert_refuses(SPARE, 6, "stands by").await;
+    }
+}
+
+#[tokio::test]
+async fn a_validator_that_has_lost_its_folder_and_its_record_takes_over_again_in_the_same_term() {
+    let hosts = Hosts::launch(1, true).await;
+    hosts.at(OTHER, "take-over").says(0, "in term 1");
+    hosts.at(SPARE, "take-over --from node-4/node.toml").says(0, "in term 2");
+    std::fs::remove_dir_all(hosts.net.borrow().path("node-3/node.key.terms")).unwrap();
+    hosts.wipe(SPARE).await;
+    hosts.start_signer(SPARE).await;
+    hosts.at(SPARE, "take-over").says(0, "in term 2");
+    hosts.sign(SPARE, 1).await.unwrap();
+}
+
+// Bugs 1521, 1527 and 1681.
 #[tokio::test]
 async fn a_signer_that_knows_only_the_earlier_term_does_not_undo_giving_way() {
     let hosts = Hosts::launch(1, true).await;
-    hosts.kill(OLD);
+    // Its signer runs on, so the record keeps its power to fence.
+    hosts.net.borrow_mut().signal(OLD, Signal::KILL);
     hosts.at(SPARE, "take-over").says(0, "in term 1");
     hosts.until(OTHER, |status| status.term.is_some()).await;
     hosts.copy_key("far", true);
@@ -504,10 +566,18 @@ async fn a_signer_that_knows_only_the_earlier_term_does_not_undo_giving_way() {
     let record = format!("node-3/node.key.terms/{}-{}", hosts.file.cluster, hosts.key());
     eventually(async || hosts.net.borrow().text(&record).contains("in-doubt true").then_some(()))
         .await;
-    hosts.kill(SPARE);
-    hosts.start(SPARE).await;
-    hosts.start_signer(SPARE).await;
-    hosts.assert_refuses(SPARE, 6, "stands by").await;
+    // This returns once the data folder has all earlier instructions too.
+    hosts.client(SPARE).await.allow_signing_from(Slot(1)).await.unwrap();
+    for loses_record in [false, true] {
+        hosts.kill(SPARE);
+        if loses_record {
+            std::fs::remove_file(hosts.net.borrow().path(&record)).unwrap();
+        }
+        hosts.start(SPARE).await;
+        hosts.start_signer(SPARE).await;
+        hosts.assert_refuses(SPARE, 6, "stands by").await;
+        hosts.at(SPARE, "take-over").says(1, "cannot fence");
+    }
     hosts.at(SPARE, "take-over --force --floor 7").ok();
     hosts.sign(SPARE, 7).await.unwrap();
 }

@@ -30,6 +30,25 @@ pub struct Instructions {
     /// The validator that those two are about, since a folder may be copied to another. Earlier releases named none.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub term_of: Option<PublicKey>,
+    /// What else the host's record says of that term.
+    #[serde(skip_serializing_if = "TermNotes::is_empty")]
+    pub term_notes: TermNotes,
+}
+
+/// What a host must still know of its latest term if its record is lost, or could not be written.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[serde(default)]
+pub struct TermNotes {
+    /// Whether it has heard a host of a later term.
+    pub has_given_way: bool,
+    /// When it learned of the term, in nanoseconds since 1970.
+    pub learned_at: Option<u64>,
+}
+
+impl TermNotes {
+    fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
 }
 
 /// The time from one takeover to the next, in which one of a validator's hosts is the validator.

@@ -6,7 +6,7 @@ use kestrel_broadcast::leader::errors::PublishError;
 use kestrel_link::Link;
 use kestrel_shred::{BlockRef, PublicKey, Slot};
 
-use crate::io::storage::Term;
+use crate::io::storage::{Term, TermNotes};
 use crate::ledger::Ledger;
 
 impl Ledger {
@@ -34,9 +34,11 @@ impl Ledger {
         term: Option<Term>,
         has_record: bool,
         validator: Option<PublicKey>,
+        notes: TermNotes,
     ) {
         let stored = &mut self.records.instructions;
         (stored.term, stored.term_has_record, stored.term_of) = (term, has_record, validator);
+        stored.term_notes = notes;
         stored.signing_floor = stored.signing_floor.max(term.map(|it| it.floor));
         if let Some(term) = term.filter(|_| broadcast.signing_floor().is_some()) {
             broadcast.allow_signing_from(link, term.floor);

@@ -85,7 +85,7 @@ impl<H: Host> Core<H> {
     pub(super) fn follow_tenure(&mut self, term: Option<Term>, needs_record: bool) {
         let (protocol, tenure) = (self.protocol.ledger(), &self.signing.tenure);
         protocol.change_keys(self.now, tenure.keys());
-        protocol.record_term(term, needs_record, Some(tenure.host.validator.key));
+        protocol.record_term(term, needs_record, Some(tenure.host.validator.key), tenure.notes());
         self.signing.stopped_by = None;
     }
 

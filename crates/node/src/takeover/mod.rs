@@ -214,12 +214,14 @@ impl Node {
     pub async fn take_over(&self, ticket: &Ticket) -> Result<Term, Error> {
         let claim = self.own_claim(ticket)?;
         if !claim.is_handed_over {
-            return self.fence(claim.term, Warrant::Bid).await;
+            return self.fence(claim.term).await;
         }
         if claim.process == self.host.process {
             return self.succeed(claim).await;
         }
-        match self.fence(claim.term, Warrant::Memory(claim.memory)).await {
+        let warrant = Warrant::Memory(claim.memory);
+        self.ask(|reply| TermCommand::Check(claim.term, warrant, reply)).await?;
+        match self.fence(claim.term).await {
             Err(Error::Takeover(TakeoverError::NoFence | TakeoverError::Signer(_))) => {
                 self.enter_term(claim.term, Warrant::Held, false).await
             }
@@ -228,8 +230,8 @@ impl Node {
     }
 
     /// Takes over from a host that may still be signing.
-    async fn fence(&self, claim: Term, warrant: Warrant) -> Result<Term, Error> {
-        self.ask(|reply| TermCommand::Check(claim, warrant, reply)).await?;
+    async fn fence(&self, claim: Term) -> Result<Term, Error> {
+        self.ask(|reply| TermCommand::Check(claim, Warrant::Bid, reply)).await?;
         let fencing = self.signer.as_ref().and_then(|it| it.begin_term(claim));
         let term = fencing.ok_or(TakeoverError::NoFence)?.await.map_err(TakeoverError::Signer)?;
         self.enter_term(term, Warrant::Signer, true).await

@@ -36,13 +36,14 @@ fn may_have_old_term(folder: &Path) -> bool {
 /// Whether a node has written `folder` where it is. That is `false` if the file system keeps no times of birth.
 ///
 /// A node writes `head` and a segment by turns. A copier finishes one file before it makes the next, or else sets their
-/// times back to before their births.
+/// times back to before their births. One that copies in parallel makes the directories first, whereas a folder that is
+/// formatted has its whole `identity` before those.
 fn was_written_here(folder: &Path) -> bool {
     let check = || -> io::Result<bool> {
         let (identity, head) = (life(&folder.join("identity"))?, life(&folder.join("head"))?);
         let segments = folder.join("segments").read_dir()?;
         let mut lives = segments.filter_map(|it| life(&it.ok()?.path()).ok());
-        Ok(identity.start <= identity.end
+        Ok((identity.start..=life(&folder.join("segments"))?.start).contains(&identity.end)
             && lives.any(|it| it.start < head.end && head.start < it.end))
     };
     check().unwrap_or(false)

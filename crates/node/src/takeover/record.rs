@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read};
 use std::path::PathBuf;
 
-use kestrel_protocol::{Term, Time};
+use kestrel_protocol::{Term, TermNotes, Time};
 use kestrel_shred::{PublicKey, Slot};
 
 use super::TakeoverError;
@@ -43,6 +43,26 @@ impl Memory {
     /// Whether it shows any takeover, and so must not be lost.
     pub(super) fn shows_takeover(&self) -> bool {
         self.term.is_some() || self.is_in_doubt
+    }
+
+    pub(super) fn notes(&self) -> TermNotes {
+        TermNotes { has_given_way: self.has_given_way, learned_at: self.learned_at.map(|it| it.0) }
+    }
+
+    /// What is left of it once a host of a later term has been heard.
+    pub(super) fn given_way(self) -> Self {
+        Self { has_given_way: true, learned_at: self.learned_at, ..Self::new(self.term, true) }
+    }
+
+    /// Adds what only `trace` knows of the same term.
+    pub(super) fn with_notes_of(self, trace: Trace) -> Self {
+        let name = |term: Option<Term>| term.map(|it| (it.number, it.holder));
+        if name(self.term) != name(trace.term) {
+            return self;
+        }
+        let both =
+            Self { learned_at: self.learned_at.or(trace.notes.learned_at.map(Time)), ..self };
+        if trace.notes.has_given_way && !self.has_given_way { both.given_way() } else { both }
     }
 
     fn to_text(self, stamp: &str) -> String {
@@ -91,6 +111,7 @@ pub(crate) struct Trace {
     pub(crate) term: Option<Term>,
     /// Whether the host stands by unless its record has as much. Without a `term`, a successor has been heard.
     pub(crate) needs_record: bool,
+    pub(crate) notes: TermNotes,
 }
 
 /// The file that holds a [`Memory`]. A test rig that has no real disk has none.
@@ -125,7 +146,7 @@ impl Record {
             dirs.filter_map(|it| Some(Self::within(Some(it), config, validator).read().ok()??.0));
         let latest =
             all.filter(Memory::shows_takeover).max_by_key(|it| it.term.map(|it| it.number));
-        latest.map(|it| Trace { term: it.term, needs_record: true })
+        latest.map(|it| Trace { term: it.term, needs_record: true, notes: it.notes() })
     }
 
     /// What a host knows as it starts, if it has found this `trace`; `None` if the record is unreadable.
@@ -137,6 +158,7 @@ impl Record {
             Ok(Some((kept, true))) => kept,
             Ok(Some((copy, false))) => Memory {
                 has_given_way: copy.has_given_way,
+                learned_at: copy.learned_at,
                 ..Memory::new(copy.term, copy.shows_takeover())
             },
             Ok(None) => Memory::new(None, false),

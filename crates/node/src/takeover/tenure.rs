@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use kestrel_protocol::{NodeKeys, Term, Time};
+use kestrel_protocol::{NodeKeys, Term, TermNotes, Time};
 use kestrel_shred::Slot;
 
 use super::record::{Memory, Record, Trace};
@@ -39,6 +39,8 @@ pub(crate) struct Tenure {
     since: Time,
     /// The slot after the highest in which this process has seen a block of the validator.
     seen_floor: Slot,
+    /// The number of the signer's latest term, if that names this host and is news to it. Its bid is for that very term.
+    offered: Option<u64>,
 }
 
 impl Tenure {
@@ -48,8 +50,8 @@ impl Tenure {
         let former =
             logged.term.is_none().then(|| Record::former_trace(config, host.validator.key));
         let trace = former.flatten().unwrap_or(logged);
-        let recalled = record.recall(trace);
-        let memory = recalled.unwrap_or_else(|| Memory::new(trace.term, true));
+        let recalled = record.recall(trace).map(|it| it.with_notes_of(trace));
+        let memory = recalled.unwrap_or_else(|| Memory::new(trace.term, true).with_notes_of(trace));
         // A record that cannot be read now may be readable at the next start, and so is left alone.
         // A failure to write is logged, and the data folder still has the term.
         let was_saved = recalled.is_some_and(|it| it.shows_takeover() && record.write(it).is_ok());
@@ -59,7 +61,15 @@ impl Tenure {
         if needs_mirror {
             writer.write(memory, Reply::new().0);
         }
-        Self { host: host.into(), memory, writer, was_saved, since: now, seen_floor: Slot(0) }
+        Self {
+            host: host.into(),
+            memory,
+            writer,
+            was_saved,
+            since: now,
+            seen_floor: Slot(0),
+            offered: None,
+        }
     }
 
     /// Whether the term with which this process started was written to the record.
@@ -69,6 +79,10 @@ impl Tenure {
 
     pub(crate) fn term(&self) -> Option<Term> {
         self.memory.term
+    }
+
+    pub(crate) fn notes(&self) -> TermNotes {
+        self.memory.notes()
     }
 
     fn number(&self) -> u64 {
@@ -94,6 +108,12 @@ impl Tenure {
 
     /// What to tell the operator of a host that stands by although it knows of no successor.
     pub(crate) fn warning(&self) -> Option<String> {
+        if let Some(number) = self.offered {
+            return Some(format!(
+                "this host stands by, although its signer names it for term {number}, since it has no record \
+                 of having taken over; unless another host is the validator, run `kestrel take-over`"
+            ));
+        }
         let spare =
             self.host.spare_key().map_or("restart it with a `spare_key_file`, and ", |_| "");
         (self.is_named() && self.memory.is_in_doubt).then(|| {
@@ -124,6 +144,7 @@ impl Tenure {
         let holder = self.host.spare_key().ok_or(TakeoverError::NoSpareKey)?;
         let (seen, process) = (self.number(), self.host.process);
         let number = seen.saturating_add((!self.is_validator()).into());
+        let number = number.max(self.offered.unwrap_or(0));
         let memory = self.memory.id;
         let term = Term { number, holder, floor: self.seen_floor };
         let seen_at = self.memory.learned_at.unwrap_or(Time::NEVER);
@@ -153,8 +174,8 @@ impl Tenure {
             return Err(TakeoverError::Overtaken(known).into());
         }
         let floor = floor?;
-        let term =
-            Term { number: self.number().max(bid.seen).saturating_add(1), floor, ..bid.term };
+        let number = self.number().max(bid.seen).saturating_add(1).max(bid.term.number);
+        let term = Term { number, floor, ..bid.term };
         self.remember(Memory { term: Some(term), learned_at: Some(wall_time), ..self.memory });
         Ok(Claim { term, is_handed_over: true, ..bid })
     }
@@ -166,6 +187,13 @@ impl Tenure {
             (Some(known), _) if (term.number, wins_tie) <= (known.number, false) => {
                 Err(TakeoverError::Overtaken(known))
             }
+            // A signer that knew the later term would have reported it.
+            (_, Warrant::Bid) if self.memory.has_given_way => Err(TakeoverError::Signer(
+                "it has not told of the later term that this node has heard, so it cannot fence that host; \
+                 if it is connected, run `kestrel take-over` with --from, or with --force if that host is \
+                 off for good"
+                    .into(),
+            )),
             (_, Warrant::Memory(0)) => Err(TakeoverError::SpareKeepsNoRecord),
             (_, Warrant::Memory(id)) if id != self.memory.id => Err(TakeoverError::Lapsed),
             (_, Warrant::Held) if !(self.knows(term) && self.is_validator()) => {
@@ -185,6 +213,7 @@ impl Tenure {
         self.check(term, warrant)?;
         let before = self.memory;
         let is_unasked = matches!(warrant, Warrant::Report) && self.must_ask_for(term);
+        self.offered = (is_unasked && !self.knows(term)).then_some(term.number);
         if is_unasked || (self.knows(term) && !before.is_in_doubt) {
             return Ok(false);
         }
@@ -201,17 +230,17 @@ impl Tenure {
         Ok(true)
     }
 
-    /// Whether `term` names this host, and another may have been forced since: this one has heard that, or has not finished
-    /// its takeover. Only a takeover then makes it the validator. In the second case its bid is for this very term.
+    /// Whether `term` names this host, and another may have been forced since: this one has heard that, or may never have
+    /// finished its takeover. Only a takeover then makes it the validator.
     fn must_ask_for(&self, term: Term) -> bool {
         Some(term.holder) == self.host.spare_key()
-            && (term.number == self.number().saturating_add(1)
-                || (self.knows(term) && self.memory.has_given_way))
+            && !self.is_validator()
+            && (!self.knows(term) || self.memory.has_given_way)
     }
 
     /// Stands by, also after a restart, since a host of a later term has been heard.
     pub(crate) fn give_way(&mut self) {
-        // If this fails it is logged, and the next process has to hear that host again.
-        self.remember(Memory { has_given_way: true, ..Memory::new(self.term(), true) });
+        // If this fails it is logged, and the next process goes by the data folder.
+        self.remember(self.memory.given_way());
     }
 }

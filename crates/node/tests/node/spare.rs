@@ -478,10 +478,62 @@ fn a_forced_host_hands_over_to_a_spare_that_knows_a_higher_term_only_if_that_is_
     }
 }
 
-// Bug 1347.
+/// Whether a host that is forced in term 1 hands over to a spare that knew of term 2 before, and whose files get a `change`.
+async fn hands_over_after(change: fn(&Rig, Term)) -> Result<bool, Error> {
+    let Hosts { rig, old, peer: _peer, spare } = Hosts::start(1).await?;
+    spare.take_over(&old.hand_over(&spare.bid().await?).await?).await?;
+    old.shutdown().await;
+    let mut failback = config(&rig, SPARE);
+    (failback.spare_key, failback.data_dir) = (Some(generate_key()), rig.config(0).data_dir);
+    let first = start(failback).await?;
+    let term = first.take_over(&spare.hand_over(&first.bid().await?).await?).await?;
+    // This returns once the data folder has the term too.
+    spare.allow_signing_from(Slot(1)).await?;
+    first.shutdown().await;
+    spare.shutdown().await;
+    change(&rig, term);
+    let (spare, third) = (start(config(&rig, SPARE)).await?, start(config(&rig, SPARE + 1)).await?);
+    third.force_take_over(&third.bid().await?, Slot(0)).await?;
+    Ok(third.hand_over(&spare.bid().await?).await.is_ok())
+}
+
+fn lose_record(rig: &Rig) {
+    std::fs::remove_dir_all(rig.config(SPARE).data_dir.with_added_extension("terms")).unwrap();
+}
+
+// Bug 1528.
+#[test]
+fn a_forced_host_hands_over_to_a_spare_whose_record_of_an_older_term_is_moved_or_lost() {
+    fn move_record(rig: &Rig, _: Term) {
+        let dir = rig.config(SPARE).data_dir.with_added_extension("terms");
+        for path in Vec::from_iter(dir.read_dir().unwrap().map(|it| it.unwrap().path())) {
+            let copy = rig.folder.path().join("copy");
+            std::fs::copy(&path, &copy).and_then(|_| std::fs::rename(copy, path)).unwrap();
+        }
+    }
+    for change in [move_record, |rig: &Rig, _| lose_record(rig)] {
+        run(async { hands_over_after(change).await.map(|it| assert!(it)) });
+    }
+}
+
+// The rest of bug 1528.
+#[test]
+#[should_panic(expected = "the handover is refused")]
+fn a_forced_host_hands_over_to_a_spare_whose_older_term_an_earlier_release_has_stored() {
+    let forget_time = |rig: &Rig, term| {
+        lose_record(rig);
+        let instructions = Instructions { term: Some(term), ..Instructions::default() };
+        store(rig, SPARE, &[Write::Instructions(instructions)]);
+    };
+    run(async {
+        hands_over_after(forget_time).await.map(|it| assert!(it, "the handover is refused"))
+    });
+}
+
+// Bugs 1347 and 1560.
 #[test]
 fn a_term_from_a_release_that_kept_no_record_does_not_count_in_a_restored_folder() {
-    for (option, is_written) in [("-a", false), ("-r", false), ("-r", true)] {
+    for (option, is_written) in [("-a", false), ("-r", false), ("-r", true), ("-rT", false)] {
         run(async {
             let Hosts { old, spare, rig, peer: _peer } = Hosts::start(1).await?;
             let term = Term { number: 1, holder: spare.spare_key().unwrap(), floor: Slot(0) };
@@ -492,9 +544,17 @@ fn a_term_from_a_release_that_kept_no_record_does_not_count_in_a_restored_folder
             let (folder, backup) =
                 (&config(&rig, SPARE).data_dir, rig.folder.path().join("backup"));
             std::fs::rename(folder, &backup).unwrap();
-            let copied =
-                std::process::Command::new("cp").arg(option).args([&backup, folder]).status();
-            assert!(copied.unwrap().success());
+            let copy = |options: &[&str]| {
+                let copied =
+                    std::process::Command::new("cp").args(options).args([&backup, folder]).status();
+                assert!(copied.unwrap().success());
+            };
+            // A parallel copy may make all files before it fills any. Their times move only with the kernel's tick.
+            if option == "-rT" {
+                copy(&["-r", "--attributes-only"]);
+                std::thread::sleep(std::time::Duration::from_millis(50));
+            }
+            copy(&[option]);
             // Bug 1522. Whatever writes to the folder first must not make it look like the original.
             if is_written {
                 assert!(kestrel_node::mark_if_copied(folder));

@@ -1,6 +1,6 @@
 //! The calls by which a spare becomes the validator, and the validator a spare.
 
-use kestrel_ledger::io::storage::Term;
+use kestrel_ledger::io::storage::{Term, TermNotes};
 use kestrel_link::cluster::auth::NodeKeys;
 use kestrel_link::time::Time;
 use kestrel_shred::PublicKey;
@@ -25,9 +25,17 @@ impl Protocol {
         term: Option<Term>,
         has_record: bool,
         validator: Option<PublicKey>,
+        notes: TermNotes,
     ) {
         self.link.env.term = term.map_or(0, |it| it.number);
-        self.ledger.record_term(&self.link, &mut self.broadcast, term, has_record, validator);
+        self.ledger.record_term(
+            &self.link,
+            &mut self.broadcast,
+            term,
+            has_record,
+            validator,
+            notes,
+        );
         self.take_outputs();
     }
 

@@ -263,8 +263,15 @@ fn with_limits_of(instructions: &Instructions, other: &Instructions) -> Arc<Inst
     let term = other.term.into_iter().chain(instructions.term).max_by_key(|term| term.number);
     let term_has_record = instructions.term_has_record || other.term_has_record;
     let is_own = term == instructions.term && (term.is_some() || instructions.term_has_record);
-    let term_of = if is_own { instructions.term_of } else { other.term_of };
-    Arc::new(Instructions { signing_floor, term, term_has_record, term_of, ..instructions.clone() })
+    let &Instructions { term_of, term_notes, .. } = if is_own { instructions } else { other };
+    Arc::new(Instructions {
+        signing_floor,
+        term,
+        term_has_record,
+        term_of,
+        term_notes,
+        ..instructions.clone()
+    })
 }
 
 /// Whether an epoch governs only slots that no held one does, or is a held one with a later end.

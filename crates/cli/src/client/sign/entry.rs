@@ -36,6 +36,9 @@ pub(super) struct Entry {
     /// Only then can the record fence it, since a key may move while its signers are stopped. For the same reason the
     /// validator's last signer clears this when it is stopped or replaced.
     pub(super) has_served: bool,
+    /// Whether the term is known only from hosts that stand by. It then bars every other host, but gives its holder
+    /// no right: the handover may never have been finished, or another host may have been forced since.
+    pub(super) is_hearsay: bool,
 }
 
 /// Who has written a record's file.
@@ -79,6 +82,7 @@ impl Entry {
         for line in lines {
             match line {
                 "served" => entry.has_served = author == Author::Signer,
+                "hearsay" => entry.is_hearsay = true,
                 _ => entry.term = Some(parse_term(line.strip_prefix("term ")?)?),
             }
         }
@@ -92,12 +96,22 @@ impl Entry {
     pub(super) fn to_text(self, stamp: &str) -> String {
         let term = self.term.map(|(number, holder)| format!("term {number} {holder}\n"));
         let served = if self.has_served { "served\n" } else { "" };
-        format!("{}\n{}{served}", self.first_line(stamp), term.unwrap_or_default())
+        let hearsay = if self.is_hearsay { "hearsay\n" } else { "" };
+        format!("{}\n{}{served}{hearsay}", self.first_line(stamp), term.unwrap_or_default())
     }
 
     /// The latest term, with a floor above all that has been signed by now.
     pub(super) fn latest_term(&self) -> Option<Term> {
         self.term.map(|(number, holder)| Term { number, holder, floor: self.floor() })
+    }
+
+    /// What to report to a node that knows of the term `known`. To repeat that would confirm it.
+    pub(super) fn report_for(&self, known: Option<Term>) -> Option<Term> {
+        self.latest_term().filter(|_| !(self.is_hearsay && self.has_term(known)))
+    }
+
+    fn has_term(&self, term: Option<Term>) -> bool {
+        self.term == term.map(|it| (it.number, it.holder))
     }
 
     fn floor(&self) -> Slot {
@@ -117,11 +131,12 @@ impl Entry {
     /// Fences every host but the holder of `claim`, unless a later term has begun or the old host is out of reach.
     pub(super) fn begin_term(&mut self, claim: Term, old_host_has_stopped: bool) -> Result<Term> {
         let (number, holder) = self.term.unwrap_or((0, claim.holder));
-        if (claim.number, claim.holder) != (number, holder) {
-            ensure!(
-                claim.number > number,
-                "the host {holder} has taken over since, in term {number}; to take over from it, begin again"
-            );
+        let is_latest = (claim.number, claim.holder) == (number, holder);
+        ensure!(
+            is_latest || claim.number > number,
+            "the host {holder} has taken over since, in term {number}; to take over from it, begin again"
+        );
+        if !is_latest || self.is_hearsay {
             ensure!(
                 old_host_has_stopped || (self.has_served && claim.number - 1 == number),
                 "this copy of the key cannot fence the validator, which may use another; give it a signer here, \
@@ -134,7 +149,7 @@ impl Entry {
             );
         }
         self.enter(claim);
-        self.has_served = true;
+        self.note_served();
         Ok(self.latest_term().expect("one has just begun"))
     }
 
@@ -142,14 +157,16 @@ impl Entry {
     pub(super) fn meet_node(&mut self, term: Option<Term>, is_validator: bool) {
         if let Some(later) = term.filter(|it| it.number > self.term.map_or(0, |it| it.0)) {
             self.enter(later);
-            self.has_served = false;
+            (self.has_served, self.is_hearsay) = (false, true);
         }
-        self.has_served |= is_validator && self.term == term.map(|it| (it.number, it.holder));
+        if is_validator && self.has_term(term) {
+            self.note_served();
+        }
     }
 
-    /// Fences nobody until the successor claims `term` here. That is not entered, since the handover may never be finished.
-    pub(super) fn note_handover(&mut self, term: Term) {
-        self.has_served &= self.term.is_some_and(|(number, _)| number >= term.number);
+    /// Notes that the term's holder is the validator, and has its signer on this record.
+    pub(super) fn note_served(&mut self) {
+        (self.has_served, self.is_hearsay) = (true, false);
     }
 
     fn enter(&mut self, term: Term) {

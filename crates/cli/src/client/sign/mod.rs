@@ -81,10 +81,13 @@ pub async fn run(args: Args) -> Outcome {
     let mut life = Life { started, has_connected: false, complaint: String::new(), log };
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
+    // `nohup` has it ignored, and to catch it would undo that.
+    let hangup = if is_ignored(libc::SIGHUP) { None } else { Some(signal(SignalKind::hangup())?) };
     let ended = tokio::select! {
         error = keep_serving(&args, &key, &mut guard, &mut life) => Err(error),
         _ = terminate.recv() => Ok(ExitCode::SUCCESS),
         _ = interrupt.recv() => Ok(ExitCode::SUCCESS),
+        Some(()) = async { hangup?.recv().await } => Ok(ExitCode::SUCCESS),
     };
     let left = guard.records.leave().context(
         "the signer cannot note that it has stopped; stop the key's other signers before the key moves",
@@ -93,6 +96,16 @@ pub async fn run(args: Args) -> Outcome {
         // Printing the error would block for as long as standard error does.
         (false, Err(_)) => Ok(ExitCode::FAILURE),
         (_, outcome) => outcome,
+    }
+}
+
+#[allow(unsafe_code, reason = "no safe wrapper reads a signal's action")]
+fn is_ignored(signal: libc::c_int) -> bool {
+    // SAFETY: zeros are a valid action, and without a new one the call only writes the present one there.
+    unsafe {
+        let mut action: libc::sigaction = std::mem::zeroed();
+        libc::sigaction(signal, std::ptr::null(), &mut action);
+        action.sa_sigaction == libc::SIG_IGN
     }
 }
 
@@ -168,15 +181,15 @@ async fn serve(
         if status.key == public {
             entry.meet_node(status.term, !status.stands_by);
         }
-        Ok(entry.latest_term())
+        Ok((entry.term, entry.report_for(status.term)))
     };
-    let mut told =
+    let (mut told, report) =
         guard.records.update(meet).map_err(|error| Status::unavailable(format!("{error:#}")))?;
     if status.key == public && !status.stands_by {
         guard.records.note_served(status.term.map(|it| it.holder));
     }
     let mut requests = match guard.records.is_shared() {
-        true => client.sign_in_terms(public, started, is_returning, told).await?,
+        true => client.sign_in_terms(public, started, is_returning, report).await?,
         false => client.sign_since(public, started, is_returning).await?,
     };
     life.log(format!("signing as {public}"));
@@ -187,12 +200,12 @@ async fn serve(
             answer(task?, &requests, key, guard, life).await;
         }
         if let Ok(entry) = guard.records.read()
-            && entry.term != told.map(|it| (it.number, it.holder))
+            && entry.term != told
             && let Ok(Some(term)) = guard.records.update(|entry| Ok(entry.latest_term()))
         {
             life.log(format!("term {} has begun, for the host {}", term.number, term.holder));
             requests.report_term(term).await;
-            told = Some(term);
+            told = Some((term.number, term.holder));
         }
     }
 }
@@ -215,7 +228,7 @@ async fn answer(
         }
         SignerTask::Claim(begun) if requests.is_from_old_host() => {
             let term = guard.records.update(|entry| {
-                entry.note_handover(begun);
+                entry.meet_node(Some(begun), false);
                 Ok(begun)
             });
             requests.answer_claim(term.map_err(refuse)).await;

@@ -31,23 +31,29 @@ pub fn note_new_key(key_file: &Path, key: PublicKey) -> Result<()> {
 pub fn note_use_in_node(key_file: &Path, key: PublicKey, cluster: ClusterId) -> Result<()> {
     let dir = slots_dir(key_file).join(key.to_string());
     let path = dir.join(cluster.to_string());
-    // The node may be unable to write here. The record below then keeps a signer from reading the note.
-    let _ = UnusedNote::within(&dir).withdraw(cluster);
-    let has_records = dir.is_dir() || default_record(key_file).exists();
-    if !has_records || fs::read(&path).is_ok_and(|line| line == IN_A_NODE.as_bytes()) {
+    // A directory that is closed to the node may be open to a signer.
+    let is_closed = dir.metadata().is_err_and(|it| it.kind() == ErrorKind::PermissionDenied);
+    if !(is_closed || dir.is_dir() || default_record(key_file).exists()) {
+        return Ok(());
+    }
+    let note = UnusedNote::within(&dir);
+    let withdrawn = note.withdraw(cluster).or_else(|_| fs::remove_file(note.path()));
+    // Whoever wrote this for a node that cannot has been told to remove the note.
+    if fs::read(&path).is_ok_and(|line| line == IN_A_NODE.as_bytes()) {
         return Ok(());
     }
     let write = || {
+        withdrawn?;
         fs::create_dir_all(&dir)?;
         let mut file = File::create(&path)?;
         file.write_all(IN_A_NODE.as_bytes()).and_then(|()| file.sync_all())?;
         sync_name(&path)
     };
     write().with_context(|| {
-        let (word, dir, path) = (IN_A_NODE.trim_end(), name(&dir), name(&path));
+        let (word, [dir, note, path]) = (IN_A_NODE.trim_end(), [&dir, note.path(), &path].map(name));
         format!(
             "the node cannot note that it signs with this key, which `kestrel sign` must know: \
-             run `mkdir -p {dir} && echo {word} >{path}`, and let the node read that file"
+             run `mkdir -p {dir} && rm -f {note} && echo {word} >{path}`, and let the node read that file"
         )
     })
 }
@@ -191,7 +197,7 @@ impl Records {
             entry.check_host(host)?;
             let others = entry.highest.filter(|_| entry.highest > self.highest);
             entry.highest = entry.highest.max(self.highest).max(Some(slot));
-            entry.has_served = true;
+            entry.note_served();
             if self.is_shared() && entry.highest > self.highest {
                 self.own.write(entry.highest)?;
             }
