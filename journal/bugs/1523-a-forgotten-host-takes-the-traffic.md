@@ -5,4 +5,4 @@
 - **Cause:** The fix of [bug 1282](1282-a-mover-without-the-epoch-stays-deaf.md) had the former host announce itself.
 - **Fix:** That fix is undone, since this harms a healthy validator.
 - **Test:** `a_forgotten_host_that_lacks_the_epoch_of_a_move_does_not_disturb_the_validator`, and `just bugs -k 1523`.
-- **Cost:** Bug 1282 is open again.
+- **Cost:** Bug 1282 was open again, until the members were made to look for the mover.

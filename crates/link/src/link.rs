@@ -372,6 +372,10 @@ impl Link {
         self.out.asked.sweep(now);
         self.freshness.sweep(now);
         self.moves.sweep(&mut self.env, &mut self.out);
+        if self.moves.search(&mut self.env, &mut self.out, &self.keys) {
+            self.adopt_cluster(self.env.cluster.clone());
+        }
+        self.moves.use_found_addresses(&mut self.env, &mut self.out);
         self.probers.retain(|_, spent| !spent.backlog(now).is_zero());
         let is_done = |&mut (peer, rests_until): &mut _| now >= rests_until && !in_use(peer);
         for (peer, _) in Vec::from_iter(self.released.extract_if(.., is_done)) {
@@ -419,6 +423,7 @@ impl Link {
         self.env.set_cluster(cluster);
         self.env.update_link_rate();
         self.note_earlier_process();
+        self.moves.note_new_keys();
         self.env.me.into_iter().for_each(|me| self.forget_peer(me));
     }
 

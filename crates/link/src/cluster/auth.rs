@@ -48,8 +48,18 @@ impl NodeKeys {
     /// The secret comes from the two transport keys, and is bound to the two validators. So a validator
     /// that lists another's transport key gets a pair key of its own, and is never taken for the other.
     pub fn pair_key(&self, cluster: &Cluster, peer: ValidatorIndex) -> PairKey {
+        self.pair_key_under(cluster, peer, cluster.transport_key(peer))
+    }
+
+    /// The same, if the peer's transport key were `theirs`.
+    pub(crate) fn pair_key_under(
+        &self,
+        cluster: &Cluster,
+        peer: ValidatorIndex,
+        theirs: &PublicKey,
+    ) -> PairKey {
         let own = &self.transport_key;
-        let secret = own.agree(cluster.transport_key(peer));
+        let secret = own.agree(theirs);
         let secret =
             secret.unwrap_or_else(|| Secret::derive("kestrel turbine v1 no peer", &[own.seed()]));
         let (low, high) = (self.key.min(*cluster.key(peer)), self.key.max(*cluster.key(peer)));
@@ -60,6 +70,15 @@ impl NodeKeys {
 
 fn move_tag(key: &PairKey, greeting: &Greeting) -> u64 {
     mac(key, (&greeting.key).into(), &greeting.signature, GREETING)
+}
+
+pub(crate) fn seal_move_with(key: &PairKey, own: PublicKey, step: Move) -> Greeting {
+    let untagged = step.to_greeting(own);
+    Greeting { tag: move_tag(key, &untagged), ..untagged }
+}
+
+pub(crate) fn has_move_tag(key: &PairKey, greeting: &Greeting) -> bool {
+    greeting.tag == move_tag(key, greeting)
 }
 
 /// Seals the packets that one validator sends, and opens those that it receives.
@@ -172,8 +191,7 @@ impl Authenticator {
 
     /// The greeting in which this node, the validator with the key `own`, sends `step` to the member `to`.
     pub fn seal_move(&self, own: PublicKey, to: ValidatorIndex, step: Move) -> Greeting {
-        let untagged = step.to_greeting(own);
-        Greeting { tag: move_tag(&self.keys[to.get()], &untagged), ..untagged }
+        seal_move_with(&self.keys[to.get()], own, step)
     }
 
     /// The member that sealed a [`Move`] for this node. It may be another process with this node's own keys.
@@ -185,7 +203,7 @@ impl Authenticator {
     ) -> Option<ValidatorIndex> {
         let key = (greeting.step == GreetingStep::Move).then_some(&greeting.key)?;
         let from = cluster.index_of(key).filter(|&from| cluster.hears(from, now))?;
-        (greeting.tag == move_tag(self.keys.get(from.get())?, greeting)).then_some(from)
+        has_move_tag(self.keys.get(from.get())?, greeting).then_some(from)
     }
 
     /// The tags that `hello` can have between this node and the validators whose transport key is `peer`.

@@ -30,6 +30,8 @@ pub(super) struct Holder {
     pub(super) latest_transport_key: PublicKey,
     /// The transport key by which its packets are authenticated now.
     pub(super) transport_key: PublicKey,
+    /// A transport key that is listed for it, and a later epoch's under which it has answered instead (M7).
+    pub(super) found_under: Option<(PublicKey, PublicKey)>,
     /// The first slot from which it is in no epoch, if it has left.
     pub(super) left_at: Option<Slot>,
 }
@@ -57,12 +59,17 @@ impl Directory {
             found_at: None,
             latest_transport_key: transport_key,
             transport_key,
+            found_under: None,
             left_at: None,
         };
         if let Some(&index) = self.indices.get(&key) {
             let known = &mut self.holders[index.get()];
-            *known =
-                Holder { transport_key: known.transport_key, found_at: known.found_at, ..holder };
+            *known = Holder {
+                transport_key: known.transport_key,
+                found_at: known.found_at,
+                found_under: known.found_under,
+                ..holder
+            };
             return index;
         }
         let index = self.free.pop_first().unwrap_or_else(|| {
@@ -85,6 +92,14 @@ impl Directory {
 
     pub(super) fn relocate(&mut self, index: ValidatorIndex, to: Option<SocketAddr>) {
         self.holders[index.get()].found_at = to;
+    }
+
+    pub(super) fn set_found_under(
+        &mut self,
+        index: ValidatorIndex,
+        keys: Option<(PublicKey, PublicKey)>,
+    ) {
+        self.holders[index.get()].found_under = keys;
     }
 
     pub(super) fn replace_address(&mut self, old: SocketAddr, new: SocketAddr) {

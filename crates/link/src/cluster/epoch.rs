@@ -247,7 +247,7 @@ impl Epoch {
     }
 
     /// The transport key of `validator`, whose key is `key`, if it is a member.
-    pub(super) fn transport_key(
+    pub(crate) fn transport_key(
         &self,
         validator: ValidatorIndex,
         key: PublicKey,

@@ -637,7 +637,9 @@ impl Cluster {
         let (running, mut next) = (self.epoch_at(now), None::<Self>);
         for peer in self.directory.held() {
             let listed = running.transport_key(peer, *self.key(peer));
-            let due = listed.unwrap_or(self.directory.holder(peer).latest_transport_key);
+            let holder = self.directory.holder(peer);
+            let found = holder.found_under.filter(|it| Some(it.0) == listed).map(|it| it.1);
+            let due = found.or(listed).unwrap_or(holder.latest_transport_key);
             if due != *self.transport_key(peer) {
                 next.get_or_insert_with(|| self.clone())
                     .directory_mut()
@@ -645,6 +647,17 @@ impl Cluster {
             }
         }
         next
+    }
+
+    /// Has [`Self::with_transport_keys_at`] take `key` for the one that the running epoch lists (M7). `None` ends that.
+    pub(crate) fn set_found_under(
+        &mut self,
+        peer: ValidatorIndex,
+        now: Time,
+        key: Option<PublicKey>,
+    ) {
+        let listed = self.epoch_at(now).transport_key(peer, *self.key(peer));
+        self.directory_mut().set_found_under(peer, listed.zip(key));
     }
 
     /// The key that must have signed the relay maps of `slot`: its leader's transport key in the slot's

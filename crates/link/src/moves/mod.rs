@@ -1,4 +1,4 @@
-//! Finding the members that are not at their listed addresses, and being found (M1 to M6).
+//! Finding the members that are not at their listed addresses, and being found (M1 to M7).
 //!
 //! The rule is that a member is sent its packets where it has answered a challenge. If it answers at two addresses,
 //! the host of the higher [`Rank`] counts.
@@ -12,6 +12,7 @@
 //! how a node finds a [`Twin`]. See journal/moving-validators.md.
 
 mod budget;
+mod search;
 mod survey;
 
 use std::collections::BTreeMap;
@@ -22,8 +23,10 @@ use std::time::Duration;
 use kestrel_shred::{PublicKey, Slot};
 
 use self::budget::{Budget, Work};
+use self::search::{Entry, Search};
 pub use self::survey::PeersTime;
 use self::survey::Survey;
+use crate::cluster::auth::NodeKeys;
 use crate::cluster::epoch::ValidatorIndex;
 use crate::io::env::Env;
 use crate::io::outcome::DropReason;
@@ -120,6 +123,9 @@ pub(crate) struct Moves {
     movers: BTreeMap<ValidatorIndex, Mover>,
     budget: Budget,
     survey: Survey,
+    search: Search,
+    /// What the search had found at the last sweep.
+    in_other_epochs: BTreeMap<ValidatorIndex, Entry>,
 }
 
 /// This node's own address.
@@ -143,13 +149,9 @@ impl Moves {
             return;
         };
         let (slot, here) = (env.schedule().running_slot(env.now), listed(env, me));
-        if slot != self.running.0 {
-            self.running = (slot, env.now);
-        }
-        let is_stalled = env.now >= self.running.1.max(env.started) + SILENT_AFTER.1;
         let epochs = env.cluster.epochs().iter().rev();
         let later = epochs.take_while(|it| it.spec().first_slot > slot.unwrap_or_default());
-        let may_be_lost = is_stalled
+        let may_be_lost = self.is_stalled(env)
             && later.filter_map(|it| it.member(me)).any(|it| canonical(it.address) != here);
         if self.own.address.map_or(may_be_lost, |it| it != here) {
             self.announce(env, Some(here));
@@ -159,6 +161,12 @@ impl Moves {
         } else if self.own.is_implied && env.now > self.own.needed_at + patience(out) {
             self.announce(env, None);
         }
+    }
+
+    /// Whether slots follow consensus, and the client has opened none for a while.
+    fn is_stalled(&self, env: &Env) -> bool {
+        env.schedule().is_opened_by_client()
+            && env.now >= self.running.1.max(env.started) + SILENT_AFTER.1
     }
 
     /// Has notices sent for a few rounds more, since each draws a challenge that tells its sender's time.
@@ -222,6 +230,9 @@ impl Moves {
         out: &mut Outputs,
         greeting: &Greeting,
     ) -> Result<(), DropReason> {
+        if self.search.take(env, out, greeting).is_some() {
+            return Ok(());
+        }
         let from = out.authenticator().open_move(&env.cluster, env.now, greeting);
         let (from, me) = from.zip(env.me).ok_or(DropReason::Unauthenticated)?;
         match Move::of(greeting).ok_or(DropReason::Malformed)? {
@@ -311,7 +322,9 @@ impl Moves {
         address: SocketAddr,
     ) -> Option<ValidatorIndex> {
         if address != self.address_of(env, peer) {
-            return Some(peer);
+            // A host that was only sought has claimed nothing, and must not be shown to the validator as a twin.
+            let was_sought = self.in_other_epochs.contains_key(&peer);
+            return (self.movers.contains_key(&peer) || !was_sought).then_some(peer);
         }
         let after = ValidatorIndex(self.movers.get(&peer)?.told_of.0 + 1);
         let in_turn = self.movers.range(after..).chain(self.movers.range(..after));
@@ -366,6 +379,10 @@ impl Moves {
     /// Looks for each silent mover at its listed address. One whose entry has changed meanwhile is taken to be there.
     pub(crate) fn sweep(&mut self, env: &mut Env, out: &mut Outputs) {
         self.budget.sweep(env.now);
+        let slot = env.schedule().running_slot(env.now);
+        if slot != self.running.0 {
+            self.running = (slot, env.now);
+        }
         self.announce_while_stalled(env, out);
         if env.term > 0 && env.me.is_some() {
             self.own.wake_at.get_or_insert(env.now);
@@ -385,6 +402,46 @@ impl Moves {
         if self.movers.remove(&peer).is_some() {
             relocate(env, out, peer, None);
         }
+    }
+}
+
+/// The members that are in another epoch (M7).
+impl Moves {
+    /// Goes on with the search. Returns whether it has changed the cluster, which must then be adopted.
+    pub(crate) fn search(&mut self, env: &mut Env, out: &mut Outputs, keys: &NodeKeys) -> bool {
+        self.search.follow_epochs(env);
+        if let Some(me) = env.me.filter(|&me| env.cluster.hears(me, env.now)) {
+            let own = (self.own_address(env, me), self.is_stalled(env));
+            let moved = |peer| {
+                Some(self.movers.get(&peer)?.at.address).filter(|&it| it != listed(env, peer))
+            };
+            let agree = |peer, theirs: &_| keys.pair_key_under(&env.cluster, peer, theirs);
+            self.search.ask((env, out), own, moved, agree);
+        }
+        let old = std::mem::replace(&mut self.in_other_epochs, self.search.found());
+        let new = &self.in_other_epochs;
+        for &peer in old.keys().chain(new.keys()).filter(|it| old.get(it) != new.get(it)) {
+            let cluster = Arc::make_mut(&mut env.cluster);
+            cluster.set_found_under(peer, env.now, new.get(&peer).map(|it| it.transport_key));
+            if !self.movers.contains_key(&peer) {
+                cluster.relocate(peer, None);
+            }
+        }
+        old != *new
+    }
+
+    /// Puts the addresses that the search has found in force. An address that a member has announced goes first.
+    pub(crate) fn use_found_addresses(&self, env: &mut Env, out: &mut Outputs) {
+        for (&peer, found) in &self.in_other_epochs {
+            if !self.movers.contains_key(&peer) && found.address != self.address_of(env, peer) {
+                relocate(env, out, peer, Some(found.address));
+            }
+        }
+    }
+
+    /// Begins the search afresh, since its pair keys came from keys that this node no longer has.
+    pub(crate) fn note_new_keys(&mut self) {
+        self.search = Search::default();
     }
 }
 

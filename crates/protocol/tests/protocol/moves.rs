@@ -466,7 +466,6 @@ fn a_validator_whose_client_has_missed_the_epoch_that_moves_it_is_found_where_it
 
 // Bug 1282.
 #[test]
-#[should_panic(expected = "at node 0")]
 fn a_validator_that_lacks_the_epoch_that_moves_it_is_found_where_it_still_is() {
     for cut_off_ms in [0, 60_000] {
         let file = ValidatorFile { schedule: ScheduleKind::Consensus, ..file([1; 8]) };
@@ -497,7 +496,6 @@ fn a_validator_that_lacks_the_epoch_that_moves_it_is_found_where_it_still_is() {
 
 // Bug 1282.
 #[test]
-#[should_panic(expected = "at node 0")]
 fn a_validator_that_lacks_the_epoch_that_moves_it_is_found_also_if_slots_follow_the_clock() {
     let mut net = running(ending(19, file([1; 8])));
     let mut spec = EpochSpec::new(onward(20), net.cluster.epoch(Slot(0)).spec().validators.clone());
@@ -552,6 +550,28 @@ fn a_forgotten_host_that_lacks_the_epoch_of_a_move_does_not_disturb_the_validato
         net.run(1000);
         assert_found(&net, MOVER, elsewhere(1));
         assert_eq!(twin_of(&net, moved), None);
+    }
+}
+
+// Bugs 1282 and 1523.
+#[test]
+fn a_new_host_that_starts_late_takes_the_traffic_from_the_former_one_for_good() {
+    let mut net = running(ending(19, file([1; 8])));
+    let mut spec = EpochSpec::new(onward(20), net.cluster.epoch(Slot(0)).spec().validators.clone());
+    spec.validators[MOVER].address = elsewhere(1);
+    for node in (0..8).filter(|&it| it != MOVER) {
+        net.with(node, |it, now| it.add_epoch(now, spec.clone())).unwrap();
+    }
+    net.run_to_slot(40);
+    assert_found(&net, MOVER, address(MOVER));
+    let moved = start_twin(&mut net, elsewhere(1));
+    net.nodes[moved].protocol.link_mut().announce_address(None);
+    net.with(moved, |it, now| it.add_epoch(now, spec.clone())).unwrap();
+    for turn in 0..20 {
+        net.run(1200);
+        assert_found(&net, MOVER, elsewhere(1));
+        assert_eq!(twin_of(&net, moved), None);
+        net.nodes[moved].linked = !(5..15).contains(&turn);
     }
 }
 

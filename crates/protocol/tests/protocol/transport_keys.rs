@@ -2,7 +2,8 @@
 
 use kestrel_protocol::{
     Authenticator, BadEntry, Cluster, Counter, EpochSpec, Event, FeedPolicy, Message, NodeKeys,
-    NotReady, RelayMapId, ScheduleKind, Validator, ValidatorFile, ValidatorIndex, default_map,
+    NotReady, RelayMapId, ScheduleKind, Topic, Validator, ValidatorFile, ValidatorIndex,
+    default_map,
 };
 use kestrel_shred::{PublicKey, SecretKey, Slot};
 
@@ -217,4 +218,67 @@ fn a_node_stops_being_ready_at_the_moment_when_its_transport_key_is_replaced() {
         net.run(1);
     }
     assert_eq!(net.nodes[1].protocol.readiness(net.now), Err(NotReady::WrongTransportKey));
+}
+
+/// Four nodes whose slots follow consensus. All are in slot 2, and have an epoch from slot 4 with these entries.
+fn before_an_epoch(next: Vec<Validator>) -> Net {
+    let validators = (0..4).map(|node| entry(node, 0)).collect();
+    let file = ValidatorFile { validators, schedule: ScheduleKind::Consensus, ..file([1]) };
+    let mut net = Net::new(ending(3, file));
+    net.goes_by_addresses = true;
+    (0..4).for_each(|node| restart_with(&mut net, node, 0));
+    add_epoch(&mut net, 4, next);
+    (0..4).for_each(|node| consensus_slots::open_at(&mut net, node, 2, 0));
+    net
+}
+
+fn vote_arrives(net: &mut Net, from: usize, to: usize) -> bool {
+    let receiver = Some(key(to).public());
+    net.with(from, |it, now| it.send_vote(now, receiver, Topic(1), "vote".into())).unwrap();
+    net.run(200);
+    std::iter::from_fn(|| net.nodes[to].protocol.poll_vote()).count() == 1
+}
+
+// Bug 1304.
+#[test]
+fn a_laggard_exchanges_votes_with_peers_that_have_the_keys_and_addresses_of_a_later_epoch() {
+    for (nth, moves) in [(1, false), (1, true), (0, true)] {
+        let place = |node| address(if moves { node + 50 } else { node });
+        let peers = (1..4).map(|node| Validator { address: place(node), ..entry(node, nth) });
+        let mut net = before_an_epoch([entry(0, 0)].into_iter().chain(peers).collect());
+        for node in 1..4 {
+            restart_with(&mut net, node, nth);
+            net.nodes[node].address = place(node);
+            consensus_slots::open_at(&mut net, node, 4, 0);
+        }
+        for slot in 2..=4 {
+            consensus_slots::open_at(&mut net, 0, slot, 0);
+            net.run(if slot == 2 { 7000 } else { 0 });
+            for node in (1..4).cycle().take(12) {
+                let both_ways = vote_arrives(&mut net, node, 0) && vote_arrives(&mut net, 0, node);
+                assert!(both_ways, "node {node} in slot {slot}: key {nth}, moves: {moves}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_peer_that_took_its_next_transport_key_too_early_can_go_back() {
+    let mut net = before_an_epoch(vec![entry(0, 0), entry(1, 1), entry(2, 0), entry(3, 0)]);
+    restart_with(&mut net, 1, 1);
+    net.run(7000);
+    assert!(vote_arrives(&mut net, 1, 0));
+    restart_with(&mut net, 1, 0);
+    consensus_slots::open_at(&mut net, 0, 3, 0);
+    net.run(1200);
+    assert!(vote_arrives(&mut net, 1, 0));
+}
+
+#[test]
+fn a_stall_changes_no_key_that_answers_and_brings_back_none_that_was_replaced() {
+    let moved = Validator { address: address(50), ..entry(1, 1) };
+    let mut net = before_an_epoch(vec![entry(0, 0), moved, entry(2, 0), entry(3, 0)]);
+    assert!((0..100).all(|_| vote_arrives(&mut net, 1, 0)));
+    consensus_slots::open_at(&mut net, 0, 4, 0);
+    assert!((0..100).all(|_| !vote_arrives(&mut net, 1, 0)));
 }
