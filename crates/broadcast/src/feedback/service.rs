@@ -45,6 +45,8 @@ pub struct Service {
     window: usize,
     /// The bytes a second that the waves carried when they last failed, and when that was.
     carried: Option<(f64, Time)>,
+    /// The most that they have been seen to bring since then, and when that was.
+    brought: (f64, Time),
     /// Whether the node has long been unable to read all that comes. It may then see no slot in time to judge it.
     pub is_starved: bool,
 }
@@ -73,6 +75,14 @@ impl Service {
                 DATA_SHARE * bytes as f64 / env.cluster.clock().slot_len.as_secs_f64(),
                 env.now,
             ));
+            self.brought = (0.0, env.now);
+        } else if self.carried.is_some() && !self.have_waves_failed(env.now) {
+            // An upper bound must not stay below what most of the recent waves have brought whole.
+            let brought =
+                |it: &Verdict| Some(it.useful_bytes? * usize::from(it.fails_at == Time::NEVER));
+            let bytes = median(self.fresh(env.now).filter_map(brought).collect()).unwrap_or(0);
+            let rate = bytes as f64 / env.cluster.clock().slot_len.as_secs_f64();
+            self.brought = (rate.max(grown(self.brought, env.now)), env.now);
         }
     }
 
@@ -119,11 +129,16 @@ impl Service {
     /// shown otherwise. Waves can fail without any, as they do behind a policer.
     pub fn capacity(&self, now: Time, declared: f64) -> f64 {
         let advised = self.carried.map_or(declared, |(rate, at)| {
-            rate.max(declared * LEAST_SHARE_OF_DECLARED)
-                * (now - at).div_duration_f64(DOUBLING_TIME).exp2()
+            let failed = (rate.max(declared * LEAST_SHARE_OF_DECLARED), at);
+            grown(failed, now).max(grown(self.brought, now))
         });
         advised.min(declared)
     }
+}
+
+/// A rate grows with its age, since only more traffic can show that the waves carry more.
+fn grown((rate, at): (f64, Time), now: Time) -> f64 {
+    rate * (now - at).div_duration_f64(DOUBLING_TIME).exp2()
 }
 
 /// The higher one, if there are two.

@@ -66,6 +66,20 @@ fn a_node_that_the_waves_fail_says_so_however_short_the_slots_and_many_the_lanes
     }
 }
 
+// Bug 1540.
+#[test]
+fn the_capacity_does_not_stay_below_the_stream_that_the_waves_bring_again() {
+    let mut net = Net::new(with_links(9, 1000));
+    net.meddler = Box::new(|_, to, body| {
+        (to != 8 || shred_in(&body).is_none_or(|(_, it)| it.index < 4)).then_some(body)
+    });
+    (0..12).for_each(|slot| _ = net.publish(slot, None, &bytes(20_000, slot)));
+    assert!(bytes_per_slot(&mut net, 8) < 1_000_000);
+    net.meddler = Box::new(|_, _, body| Some(body));
+    (12..24).for_each(|slot| _ = net.publish(slot, None, &bytes(2_000_000, slot)));
+    assert!((2_000_000..4_000_000).contains(&bytes_per_slot(&mut net, 8)));
+}
+
 /// Seven members on links of 50 Mbit/s, of which only so many have stake.
 fn few_with_stake(staked: usize) -> Net {
     let mut file = with_links(7, 50);
@@ -124,7 +138,6 @@ fn a_streamed_block_that_outgrows_the_links_is_refused_for_its_size() {
 
 // Bug 1204. What is left of a signed block 2.5 s after its slot leaves in one burst, or not at all.
 #[test]
-#[should_panic(expected = "the block is signed, and overruns its time")]
 fn a_block_that_only_just_seems_to_fit_is_refused_or_leaves_at_the_links_pace() {
     let mut net = Net::new(with_links(4, 20));
     let block = net.publish(10, None, &bytes(4_900_000, 0));
@@ -132,4 +145,24 @@ fn a_block_that_only_just_seems_to_fit_is_refused_or_leaves_at_the_links_pace() 
     let refusal = |it: &Event| matches!(it, Event::PublishFailed(_, PublishError::OverCapacity(_)));
     let has_ended = net.nodes[0].when(refusal).is_some() || net.nodes[0].saw(&Event::Sent(block));
     assert!(has_ended, "the block is signed, and overruns its time");
+}
+
+// Bug 1204.
+#[test]
+fn the_shreds_for_loss_and_for_a_blocks_end_do_not_make_it_overrun_its_time() {
+    for (nodes, loss, len, fits) in
+        [(4, 0.0, 4_400_000, true), (20, 0.15, 2_700_000, true), (20, 0.15, 3_600_000, false)]
+    {
+        let mut file = with_links(nodes, 1000);
+        file.validators[0].link_mbit = 20;
+        let mut net = Net::new(file);
+        net.loss = loss;
+        let block = net.publish(10, None, &bytes(len, 0));
+        net.run(2895);
+        let is_due = |it: &Event| match fits {
+            true => *it == Event::Sent(block),
+            false => matches!(it, Event::PublishFailed(_, PublishError::OverCapacity(_))),
+        };
+        assert!(net.nodes[0].when(is_due).is_some(), "{len} bytes");
+    }
 }

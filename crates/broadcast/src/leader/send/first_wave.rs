@@ -10,7 +10,7 @@ use std::time::Duration;
 use kestrel_link::cluster::epoch::{ValidatorIndex, weighted_quantile};
 use kestrel_link::io::counters::Counter;
 use kestrel_link::io::env::Env;
-use kestrel_link::io::outputs::Outputs;
+use kestrel_link::io::outputs::{IP_UDP_BYTES, Outputs};
 use kestrel_link::rate_limiter::{Rate, RateLimiter};
 use kestrel_link::time::{Time, ms};
 use kestrel_link::wire::packet::MAX_DATAGRAM_BYTES;
@@ -45,6 +45,9 @@ pub(in crate::leader) const MOST_TAIL_EXTRA: f64 = 0.08;
 
 /// One part in this many of the duty may be with links that are slower than the pace.
 const DUTY_THAT_MAY_QUEUE: u128 = 5;
+
+/// What a first wave gets of a link that it fills. Messages take the rest.
+const SHARE_OF_A_FULL_LINK: f64 = 0.95;
 
 /// A set that has been signed.
 pub(in crate::leader) struct SentSet {
@@ -218,13 +221,23 @@ impl FirstWave {
 
     /// How long a block of this many `bytes` takes to leave, at the present pace and on the link that this node declares.
     pub(in crate::leader) fn time_for(&self, env: &Env, bytes: usize) -> Duration {
-        let shreds =
-            bytes * self.wave.routes.shreds_per_set() / env.cluster.settings().coding.set_bytes();
+        let coding = env.cluster.settings().coding;
+        let shreds = |is_twice| {
+            let wanted =
+                self.wave.routes.shreds_per_set() as f64 * self.make_up(env, is_twice, true);
+            (bytes * (wanted as usize).min(coding.full().total()) / coding.set_bytes()) as u32
+        };
+        // If its own link holds up the block, the leader sends no second copies.
+        (self.wave.time_per_shred * shreds(true)).max(self.time_on_link(env) * shreds(false))
+    }
+
+    /// How long a shred takes on the link that this node declares.
+    fn time_on_link(&self, env: &Env) -> Duration {
         // A leader without heads sends every copy itself.
         let epoch = env.cluster.epoch(self.slot);
         let copies = if epoch.staked().len() == 1 { epoch.members().len() - 1 } else { 1 };
-        let sent = MAX_DATAGRAM_BYTES.max(copies * MEAN_PACKET_BYTES);
-        self.wave.time_per_shred.max(env.link_rate.time_for(sent)) * shreds as u32
+        let sent = (MAX_DATAGRAM_BYTES + IP_UDP_BYTES).max(copies * MEAN_PACKET_BYTES);
+        env.link_rate.times(SHARE_OF_A_FULL_LINK).time_for(sent)
     }
 
     /// Queues newly signed sets that go straight to every member.
@@ -284,11 +297,8 @@ impl FirstWave {
             two_copies.saturating_sub(self.wave.time_per_shred) * (delayed * planned) as u32;
         let is_twice =
             self.twice_to_head && !is_link_short && delay <= LONGEST_DELAY_FOR_SECOND_COPIES;
-        let make_up = if self.twice_to_head && !is_twice { 1.0 + self.loss } else { 1.0 };
-
         let is_awaited = !is_open || env.now + PARTNERS_TAKE >= env.schedule().end(self.slot);
-        let make_up = make_up
-            * if is_awaited { rate::to_full_margin(env.cluster.settings(), planned) } else { 1.0 };
+        let make_up = self.make_up(env, is_twice, is_awaited);
 
         let runs = Vec::from_iter(sets.iter().map(|set| {
             let shape = set.header().shape;
@@ -316,6 +326,14 @@ impl FirstWave {
         }
     }
 
+    /// How many times the planned shreds a set gets, for lack of second copies and of time for partners to help.
+    fn make_up(&self, env: &Env, is_twice: bool, is_awaited: bool) -> f64 {
+        let planned = self.wave.routes.shreds_per_set();
+        let for_loss = if self.twice_to_head && !is_twice { 1.0 + self.loss } else { 1.0 };
+        for_loss
+            * if is_awaited { rate::to_full_margin(env.cluster.settings(), planned) } else { 1.0 }
+    }
+
     /// Has `stripes` look out for the sets that have just been queued.
     pub(in crate::leader) fn expect_back(&self, env: &Env, out: &Outputs, stripes: &mut Stripes) {
         let Routes::Stripes(plan) = &self.wave.routes else { return };
@@ -336,6 +354,12 @@ impl FirstWave {
             Routes::Trees(_) => f64::INFINITY,
             Routes::Stripes(_) => MOST_TAIL_EXTRA * self.sets.len() as f64 / recent as f64,
         };
+        // Extra shreds only save time, so none is queued that could not leave well before the slot is given up.
+        let time_left = env.schedule().end(self.slot) + SEND_BY * 9 / 10 - env.now;
+        let unsent = self.sets.iter().filter(|set| set.sent_at == Time::NEVER);
+        let each = self.wave.time_per_shred.max(self.time_on_link(env));
+        let mut room = (time_left.div_duration_f64(each) as usize)
+            .saturating_sub(unsent.map(|set| set.indices_sent).sum());
         let recent = self
             .sets
             .iter_mut()
@@ -344,6 +368,8 @@ impl FirstWave {
         let runs = Vec::from_iter(recent.filter(|set| !set.is_direct).map(|set| {
             let (shape, first) = (set.coded.header().shape, set.indices_sent);
             let count = tail_extra(shape, first).min((first as f64 * most_for_each_sent) as usize);
+            let count = count.min(room);
+            room -= count;
             set.indices_sent += count;
             Run { set: set.coded.clone(), first, count }
         }));
