@@ -47,9 +47,8 @@ impl Broadcast {
 
     /// Goes on under other keys. The blocks that are not fully signed end in [`Output::Failed`].
     pub fn change_keys(&mut self, link: &mut Link, keys: NodeKeys) {
-        let sent = self.leader.change_key(&link.env, &mut link.out, keys.transport_key.clone());
+        self.leader.change_key(&link.env, &mut link.out, keys.transport_key.clone());
         self.pass_on_notices(&link.env);
-        self.outputs.extend(sent.into_iter().map(Output::Retired));
         link.change_keys(keys);
         self.advance_to(link, link.env.now);
         self.forget_waves(|_| true);
@@ -181,7 +180,7 @@ impl Broadcast {
     /// Lets the leader code and send, and gives out the sets that have been signed.
     pub(super) fn lead(&mut self, link: &mut Link) {
         let (env, own_slots) = (&link.env, self.feedback.probing.own_slots());
-        let Led { requested, signed, outcomes, forgotten } = self.leader.tick(
+        let Led { requested, signed, outcomes } = self.leader.tick(
             env,
             &mut link.out,
             &mut self.relay_maps,
@@ -209,7 +208,6 @@ impl Broadcast {
         if self.leader.awaits_capacity() {
             self.feedback.probing.note_sending(env.now);
         }
-        self.outputs.extend(forgotten.into_iter().map(Output::Retired));
     }
 
     /// Notes for the operator that a block has come directly. Nothing says at which rate, so it is taken to be the one
@@ -235,6 +233,7 @@ impl Broadcast {
                 Output::FirstWave(summary)
             }
             Notice::Sent(block) => Output::Sent(block),
+            Notice::Retired(block) => Output::Retired(block),
             Notice::Failed(slot, why) => Output::Failed(slot, why),
         }));
     }

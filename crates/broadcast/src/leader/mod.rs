@@ -402,15 +402,10 @@ impl Leader {
         self.drop_slots(env, out, |slot| slot < first, PublishError::TooLate);
     }
 
-    /// Ends all blocks, and signs later maps with another transport key. Returns the blocks that were sent.
-    pub(crate) fn change_key(
-        &mut self,
-        env: &Env,
-        out: &mut Outputs,
-        key: SecretKey,
-    ) -> Vec<BlockRef> {
+    /// Ends all blocks, and signs later maps with another transport key.
+    pub(crate) fn change_key(&mut self, env: &Env, out: &mut Outputs, key: SecretKey) {
         (self.key, self.signer_fault) = (key, None);
-        self.drop_slots(env, out, |_| true, |_| PublishError::StandsBy)
+        self.drop_slots(env, out, |_| true, |_| PublishError::StandsBy);
     }
 
     /// Has the leader look at its slots again, since one has been opened or has come near.
@@ -418,7 +413,7 @@ impl Leader {
         self.send_at = now;
     }
 
-    /// Forgets the slots that `doomed` picks, and returns those of their blocks that were sent.
+    /// Forgets the slots that `doomed` picks, and retires those of their blocks that were sent.
     ///
     /// A block whose last set has been signed cannot be given up: this node stores it, and its peers
     /// then fetch it. So the rest of it is sent, which is at most one batch of sets.
@@ -428,8 +423,7 @@ impl Leader {
         out: &mut Outputs,
         doomed: impl Fn(Slot) -> bool,
         error: fn(Slot) -> PublishError,
-    ) -> Vec<BlockRef> {
-        let mut sent = Vec::new();
+    ) {
         for (slot, mut publication) in self.publications.extract_if(.., |&slot, _| doomed(slot)) {
             if let Feed::Signed(block) = publication.feed
                 && let Some(broadcast) = self.broadcasts.remove(&slot)
@@ -440,17 +434,15 @@ impl Leader {
             } else if publication.give_up() {
                 self.notices.push(Notice::Failed(slot, error(slot)));
             }
-            sent.extend(publication.sent);
+            self.notices.extend(publication.sent.map(Notice::Retired));
         }
         self.broadcasts.retain(|&slot, _| !doomed(slot));
         self.planned.retain(|&slot| !doomed(slot));
-        sent
     }
 
     /// Drops the slots that it is too late to send, and blames the signer where that has had time to answer.
     /// A node that was paused could not have heard the answer, so only the time since then counts.
-    /// Returns the blocks that were sent in those slots.
-    fn drop_late_slots(&mut self, env: &Env, out: &mut Outputs) -> Vec<BlockRef> {
+    fn drop_late_slots(&mut self, env: &Env, out: &mut Outputs) {
         let is_late = |slot| env.now >= env.schedule().end(slot) + SEND_BY;
         let is_overdue =
             |asked_at: Time| env.now - asked_at.max(env.awake_since) >= SIGNER_PATIENCE;
@@ -460,7 +452,7 @@ impl Leader {
         for slot in Vec::from_iter(unanswered.map(|(slot, _)| slot)) {
             self.fail_for_signer(out, slot, SignerFault::TooSlow);
         }
-        self.drop_slots(env, out, is_late, PublishError::TooLate)
+        self.drop_slots(env, out, is_late, PublishError::TooLate);
     }
 
     /// Plans, codes and sends whatever is due. `own_slots` are the coming slots that this node leads.
@@ -474,7 +466,7 @@ impl Leader {
     ) -> Led {
         let (now, schedule) = (env.now, env.schedule());
         self.latest_tick = (now, now - env.lateness);
-        let forgotten = self.drop_late_slots(env, out);
+        self.drop_late_slots(env, out);
         let open = self.publications.iter().filter(|(_, it)| it.feed != Feed::Over);
         let coming = own_slots.iter().copied().filter(|&slot| now < schedule.start(slot));
         let mut slots = Vec::from_iter(
@@ -495,7 +487,7 @@ impl Leader {
             sending: Vec::new(),
             is_link_short: self.broadcasts.values().any(Broadcast::are_laps_behind),
         };
-        let mut led = Led { forgotten, ..Led::default() };
+        let mut led = Led::default();
         self.send_at = Time::NEVER;
         // A block's second counts from the end of its first wave, so a first wave can wait a little, and urgent
         // laps cannot. Those of older slots share their rate, and so go too. All are asked below when to go on.

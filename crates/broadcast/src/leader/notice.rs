@@ -17,6 +17,8 @@ pub(crate) enum Notice {
     Unmapped(Slot, usize),
     /// Every shred of the block has been sent once.
     Sent(BlockRef),
+    /// The slot of a block that has been sent is now forgotten.
+    Retired(BlockRef),
     /// The slot's block will not be finished.
     Failed(Slot, PublishError),
 }
@@ -30,6 +32,4 @@ pub(crate) struct Led {
     pub(crate) signed: Vec<Arc<CodedSet>>,
     /// The outcomes of its slots whose waves have ended.
     pub(crate) outcomes: Vec<SlotOutcome>,
-    /// The blocks that it sent, and whose slots it has now forgotten.
-    pub(crate) forgotten: Vec<BlockRef>,
 }
