@@ -12,7 +12,8 @@ that nodes have kept conflict. Two complete versions always leave such a pair. R
 
 **Tests.** `a_proof_that_its_signer_has_given_two_shreds_of_one_version_is_replaced_by_a_better_one`, which was expected to fail, and `a_planted_proof_gives_way_after_a_restart_and_at_a_node_that_was_away_and_is_told_once`.
 
-**Cost.** A start reads every proof once. The client is told only of the first proof, so a transport's client does not get the better one. `ListProofs` has it.
+**Cost.** A start reads every proof once. A full node's client is told only of the first proof, and `ListProofs` has the better one.
 
-**Still open.** That a transport's client keeps the weak proof. It does prove the equivocation, by its two headers. No fix was built, since a second event for one slot would be new to existing clients.
-`a_planted_proof_does_not_keep_a_better_one_from_the_client` is expected to fail.
+**Transports.** A transport kept its first proof, and has no list. It now treats a weak proof as a full node does, and reports the better one in a second `equivocation` event.
+So a slot has at most two. The guide has always said that any event may come twice.
+The tests are `a_planted_proof_does_not_keep_a_better_one_from_the_client`, which was expected to fail, and `a_node_that_was_cut_off_with_a_planted_proof_gets_the_better_one_once`.

@@ -27,7 +27,8 @@ pub enum Event {
     },
     /// A version of the slot is badly coded, and no node will ever complete that version.
     Invalid(Slot),
-    /// The leader of a recent slot has signed two versions.
+    /// The leader of a slot has signed two versions. A [weak](EquivocationProof::is_weak) proof may be followed by one
+    /// that is not.
     Equivocation(EquivocationProof),
     /// The validator's key is to sign this, and the answer goes to [`handle_signature`](super::Standalone::handle_signature).
     Sign(SignRequest),

@@ -326,7 +326,8 @@ impl Standalone {
                     events.extend(self.invalid.insert(slot).then_some(Event::Invalid(slot)))
                 }
                 Output::Conflict(proof) => {
-                    events.extend(self.evidence.keep(&proof).then_some(Event::Equivocation(proof)))
+                    let is_news = self.evidence.keep(self.link.env.now, &proof);
+                    events.extend(is_news.then_some(Event::Equivocation(proof)))
                 }
                 Output::SetSeen { shred, .. } | Output::ShownOn(shred) => {
                     let proof = self.evidence.witness(&mut self.link, shred);
@@ -372,7 +373,9 @@ impl Standalone {
 
     fn report(&mut self, proof: Option<EquivocationProof>) {
         if let Some(proof) = proof {
-            self.broadcast.have_proof(proof.slot());
+            if !proof.is_weak() {
+                self.broadcast.have_proof(proof.slot());
+            }
             self.events.push_back(Event::Equivocation(proof));
         }
     }

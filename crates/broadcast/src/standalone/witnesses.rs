@@ -1,4 +1,4 @@
-//! A shred of each set of the recent slots, for a node that has no disk (E1, E4).
+//! A shred of each set that is of a recent slot or has come lately, for a node that has no disk (E1, E4).
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
@@ -16,6 +16,7 @@ const SHOWING_PERIOD: Duration = ms(3000);
 /// Sets that one key has signed in one slot, of which no two conflict.
 struct Version {
     sets: BTreeMap<u16, Shred>,
+    came: Time,
     show_at: Time,
 }
 
@@ -41,7 +42,7 @@ impl Witnesses {
     /// Keeps a verified shred that has no rival.
     pub(super) fn keep(&mut self, now: Time, shred: &Shred) {
         let header = shred.signed_header();
-        let new = || Version { sets: BTreeMap::new(), show_at: now + SHOWING_PERIOD };
+        let new = || Version { sets: BTreeMap::new(), came: now, show_at: now + SHOWING_PERIOD };
         let version = self.0.entry((header.slot, header.signer)).or_insert_with(new);
         version.sets.entry(header.number).or_insert_with(|| shred.clone());
     }
@@ -49,7 +50,7 @@ impl Witnesses {
     /// The highest header of each run of consecutive sets, in the slots whose turn it is to be shown.
     pub(super) fn take_due(&mut self, now: Time) -> Vec<SignedHeader> {
         let mut due = Vec::new();
-        for Version { sets, show_at } in self.0.values_mut().filter(|it| now >= it.show_at) {
+        for Version { sets, show_at, .. } in self.0.values_mut().filter(|it| now >= it.show_at) {
             *show_at = now + SHOWING_PERIOD;
             let is_followed =
                 |number: u16| number.checked_add(1).is_some_and(|it| sets.contains_key(&it));
@@ -60,9 +61,10 @@ impl Witnesses {
         due
     }
 
-    /// Drops the slots that are `doomed`. If too much is left, the signer with the most loses its earliest slots.
-    pub(super) fn sweep(&mut self, doomed: impl Fn(Slot) -> bool) {
-        self.0.retain(|&(slot, _), _| !doomed(slot));
+    /// Drops the versions that are `doomed`, by their slots and when they came. If too much is left, the signer with the
+    /// most loses its earliest slots.
+    pub(super) fn sweep(&mut self, doomed: impl Fn(Slot, Time) -> bool) {
+        self.0.retain(|&(slot, _), it| !doomed(slot, it.came));
         let mut total: usize = self.0.values().map(|it| it.sets.len()).sum();
         if total <= MAX_SHREDS {
             return;

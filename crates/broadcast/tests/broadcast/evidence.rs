@@ -1,4 +1,4 @@
-//! Nodes without a ledger report every leader that signs a recent slot twice (E1 to E4).
+//! Nodes without a ledger report every leader that signs a slot twice (E1 to E4).
 
 use kestrel_broadcast::standalone::Event;
 use kestrel_link::cluster::ValidatorFile;
@@ -6,7 +6,7 @@ use kestrel_link::schedule::ScheduleKind;
 use kestrel_link::wire::message::Message;
 use kestrel_link::wire::packet::Route;
 use kestrel_link::wire::shown::Shown;
-use kestrel_shred::{CodedSet, CodingRule, Lanes, Shredder, Slot};
+use kestrel_shred::{CodedSet, CodingRule, EquivocationProof, Lanes, Shredder, Slot};
 
 use crate::net::*;
 
@@ -150,10 +150,8 @@ fn conflicting_sets_of_a_recent_slot_are_reported_once_whoever_gets_them_and_whe
     assert!((runs / 4..runs).contains(&conflicts), "{conflicts} of {runs} runs had a conflict");
 }
 
-// Bug 881. A client is told once of a slot, and a transport has no list from which to read a better proof.
-#[test]
-#[should_panic(expected = "both shreds are of one version")]
-fn a_planted_proof_does_not_keep_a_better_one_from_the_client() {
+/// Has node 1 make a proof whose two shreds are of the first version.
+fn plant_proof() -> (Net, [Vec<CodedSet>; 2]) {
     let mut net = cluster(ScheduleKind::Consensus, true, 1);
     let versions = versions(&net, 1, [4, 4]);
     open(&mut net, 1, 1);
@@ -161,20 +159,47 @@ fn a_planted_proof_does_not_keep_a_better_one_from_the_client() {
     let to = net.nodes[1].core.link().me().unwrap();
     let half = net.nodes[0].core.link().authenticator().seal(to, Message::Shown(half).encode());
     net.nodes[1].core.receive_datagrams(net.now, &[&half.to_bytes()]);
-    for set in [&versions[0][0], &versions[0][3], &versions[1][3]] {
+    for set in [&versions[0][0], &versions[0][3]] {
         net.send(1, Route::Evidence, set);
     }
-    net.run(3000);
-    let are_weak = Vec::from_iter(net.nodes[1].events.iter().filter_map(|event| match event {
-        Event::Equivocation(proof) => Some(proof.is_weak()),
+    (net, versions)
+}
+
+fn proofs(net: &Net, node: usize) -> impl Iterator<Item = &EquivocationProof> {
+    net.nodes[node].events.iter().filter_map(|event| match event {
+        Event::Equivocation(proof) => Some(proof),
         _ => None,
-    }));
-    assert!(!are_weak.last().expect("the slot is reported"), "both shreds are of one version");
+    })
+}
+
+fn are_weak(net: &Net, node: usize) -> Vec<bool> {
+    proofs(net, node).map(EquivocationProof::is_weak).collect()
+}
+
+// Bug 881.
+#[test]
+fn a_planted_proof_does_not_keep_a_better_one_from_the_client() {
+    let (mut net, versions) = plant_proof();
+    net.send(1, Route::Evidence, &versions[1][3]);
+    net.run(3000);
+    assert_eq!(are_weak(&net, 1), [true, false]);
+}
+
+// Bug 881.
+#[test]
+fn a_node_that_was_cut_off_with_a_planted_proof_gets_the_better_one_once() {
+    let (mut net, versions) = plant_proof();
+    net.run(3000);
+    net.nodes[3].linked = false;
+    net.send(1, Route::Evidence, &versions[1][3]);
+    net.run(3000);
+    net.nodes[3].linked = true;
+    net.run(60_000);
+    assert_eq!(HONEST.map(|node| are_weak(&net, node)), [[true, false]; 3]);
 }
 
 // Bug 1496.
 #[test]
-#[should_panic(expected = "after 60000 ms")]
 fn versions_that_come_long_after_their_slot_are_reported() {
     for delay in [1000, 60_000] {
         let mut net = cluster(ScheduleKind::Clock, true, 1);
@@ -183,5 +208,64 @@ fn versions_that_come_long_after_their_slot_are_reported() {
         versions.iter().for_each(|sets| net.send(1, Route::Push, &sets[0]));
         net.run(10_000);
         assert_eq!(reports(&net, &versions), [1; 3], "after {delay} ms");
+    }
+}
+
+// Bug 1496.
+#[test]
+fn a_node_that_was_cut_off_or_down_for_long_gets_the_proof() {
+    for schedule in [ScheduleKind::Clock, ScheduleKind::Consensus] {
+        let mut net = cluster(schedule, schedule.is_clock(), 1);
+        let versions = versions(&net, 1, [1, 1]);
+        let open_all = |net: &mut Net, node| {
+            (1..100).filter(|_| !schedule.is_clock()).for_each(|slot| open(net, node, slot))
+        };
+        HONEST.into_iter().for_each(|node| open_all(&mut net, node));
+        net.nodes[3].linked = false;
+        versions.iter().for_each(|sets| net.send(1, Route::Push, &sets[0]));
+        net.run(120_000);
+        net.nodes[2] = net.boot(2);
+        open_all(&mut net, 2);
+        net.nodes[3].linked = true;
+        net.run(120_000);
+        assert_eq!(reports(&net, &versions), [1; 3]);
+    }
+}
+
+// Bug 1496.
+#[test]
+fn old_proofs_are_rationed_and_none_is_reported_twice_although_only_1024_are_kept() {
+    let mut net = cluster(ScheduleKind::Clock, true, 1);
+    let sign_twice = |net: &mut Net, slot| {
+        versions(net, slot, [1, 1]).iter().for_each(|sets| net.send(1, Route::Push, &sets[0]))
+    };
+    net.run_to_slot(1300);
+    (0..100).for_each(|slot| sign_twice(&mut net, slot));
+    net.run(5000);
+    assert_eq!(proofs(&net, 1).count(), 41);
+    for slot in 100..1200 {
+        sign_twice(&mut net, slot);
+        net.run(125);
+    }
+    net.run(60_000);
+    (0..41).for_each(|slot| sign_twice(&mut net, slot));
+    net.nodes[3] = net.boot(3);
+    net.run(3_600_000);
+    assert_eq!(HONEST.map(|node| proofs(&net, node).count()), [1141, 1141, 1024]);
+}
+
+// Bug 1496.
+#[test]
+#[should_panic(expected = "60000 ms apart")]
+fn versions_that_come_far_apart_are_reported() {
+    for apart in [10_000, 60_000] {
+        let mut net = cluster(ScheduleKind::Clock, true, 1);
+        let versions = versions(&net, 0, [1, 1]);
+        net.run(60_000);
+        for sets in &versions {
+            net.send(1, Route::Push, &sets[0]);
+            net.run(apart);
+        }
+        assert_eq!(reports(&net, &versions), [1; 3], "{apart} ms apart");
     }
 }
