@@ -10,4 +10,7 @@ With uneven gaps a run still holds only two slots, at 24 bytes where each took 1
 A plain bound brings back bug 1020. A replay could read the opened slots from the store's notes of leaders, but a full or stalled disk loses notes, and the replay would then leave slots out in silence.
 So that also needs a record of which notes were lost.
 
+That was not tried, and would help only while the disk works. The engine chooses its numbers freely, so no encoding holds any number of them in bounded memory. On a full disk, which is one reason
+for a root to stand still, the node must then grow, refuse openings, or fail the replay from its present root.
+
 **Test.** `the_verdicts_take_bounded_memory_while_the_root_stands_still` is expected to fail, now with uneven gaps. `slots_with_equal_gaps_take_one_run` has the case that it had before.

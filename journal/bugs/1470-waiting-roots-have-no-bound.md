@@ -11,4 +11,7 @@ Only the client or a trusted upstream can add one.
 - Refusing calls beyond a bound fails a node that is merely far behind: 16 lanes of 50 ms name 131,072 roots in seven minutes. One stuck lane would also have every cut refused.
 - Keeping them on disk needs a new table, which a full disk cannot take, and a full disk is one reason why roots wait.
 
+No design has both a bound and an outcome for every call. `root_refused` names the root's id, whose hash the node cannot work out again. So a node that is cut off, and whose disk is full, must
+keep each id in memory, forget it, or refuse the call. Those are the bug and the first two options. The third would help only while the disk works, and was not tried.
+
 **Test.** `the_roots_that_wait_take_bounded_memory` is expected to fail.

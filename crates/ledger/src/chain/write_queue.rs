@@ -27,6 +27,9 @@ const MAX_QUEUED_FOR_REPAIR: usize = 16 << 20;
 /// The most notes that may wait for a stalled disk. Further ones are lost.
 const MAX_QUEUED_NOTES: usize = 1 << 16;
 
+/// Notes that are not urgent are added only while fewer than this many wait, since blocks wait behind them.
+const FEW_NOTES: usize = 32;
+
 /// A note whose write has failed is tried again after this long. Each failure is logged.
 const NOTE_RETRY: Duration = ms(2000);
 
@@ -147,6 +150,11 @@ impl WriteQueue {
             self.queued_notes += 1;
             out.write(Write::NoteLeader(slot, note));
         }
+    }
+
+    /// Whether notes that are not urgent may be added.
+    pub fn has_few_notes(&self) -> bool {
+        self.queued_notes < FEW_NOTES
     }
 
     /// Writes the latest note again if it has failed. The store then also saves the earlier ones that it holds.

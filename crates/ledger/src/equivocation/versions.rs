@@ -29,6 +29,17 @@ const ROUND_DELAY: Duration = ms(4000);
 /// How many proofs that were put off are made again in each sweep. The ration of old proofs takes five.
 const RETRIES_PER_SWEEP: usize = 8;
 
+/// How far a start has got with noting who led the slots of the older witnesses. It goes backwards.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum Noting {
+    /// The slots up to this one are left.
+    Until(Slot),
+    /// The store is finding the next few.
+    Reading,
+    #[default]
+    Done,
+}
+
 #[derive(Default)]
 pub struct Versions {
     /// The slots that the round of undecided versions has yet to pass, and when it begins.
@@ -43,6 +54,7 @@ pub struct Versions {
     /// Those take turns of their own, and the next is at or before this slot. It is `None` while the store
     /// looks for that one.
     older_turn: Option<Slot>,
+    pub noting: Noting,
     /// The slots that wait to be compared, each with the number of peers to show it to afterwards.
     due: BTreeMap<Slot, usize>,
     /// The latest [`KEPT_WITNESSES`] slots whose proofs are to be made again soon.
@@ -59,6 +71,11 @@ impl Versions {
         let older_until = first.and_then(|first| first.0.checked_sub(1)).map(Slot);
         let (witnessed, older_turn) = (witnessed.into_iter().collect(), Some(Slot(u64::MAX)));
         Self { witnessed, older_until, older_turn, ..Self::default() }
+    }
+
+    /// Has the leaders noted of the older witnesses up to slot `last`.
+    pub fn begin_noting(&mut self, last: Slot) {
+        self.noting = self.older_until.map_or(Noting::Done, |it| Noting::Until(it.min(last)));
     }
 
     /// Whether the store may have a witness of `slot`.

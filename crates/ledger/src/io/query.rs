@@ -20,6 +20,9 @@ use crate::equivocation::comparison::{Comparison, SlotEvidence};
 use crate::equivocation::leaders::StoredLeader;
 use crate::io::storage::StoreReader;
 
+/// The most slots in one [`Found::WitnessedLeaders`]. Each may need a note, and blocks wait in the same queue.
+const WITNESSED_PER_QUERY: usize = 16;
+
 /// A question for the store.
 #[derive(Debug)]
 pub struct Query(Question);
@@ -46,6 +49,8 @@ pub enum Lookup {
     Leaders(Vec<Slot>),
     /// Which of those proofs are weak.
     Weak(Vec<Accusation>),
+    /// Who led the latest few slots up to this one that have a witness, the latest first.
+    WitnessedLeaders(Slot),
     /// A stored proof that was told as unconfirmed, and who led its slot.
     Review(Slot, PublicKey),
     /// How the stored versions of a slot and these witnesses of it compare with each other (E1).
@@ -80,6 +85,7 @@ pub enum Found {
     Stored(SetId),
     Overdue(ValidatorIndex, Shred, StoredLeader),
     Leaders(Vec<(Slot, StoredLeader)>),
+    WitnessedLeaders(Vec<(Slot, StoredLeader)>),
     Weak(Vec<Accusation>),
     Review(Option<(EquivocationProof, StoredLeader)>),
     Versions(Comparison),
@@ -132,6 +138,7 @@ impl Query {
             Lookup::Proof(..)
             | Lookup::Leader(_)
             | Lookup::Leaders(_)
+            | Lookup::WitnessedLeaders(_)
             | Lookup::Overdue(..)
             | Lookup::Weak(_)
             | Lookup::Review(..)
@@ -208,6 +215,16 @@ impl Lookup {
             Lookup::Leaders(slots) => Found::Leaders(
                 slots.into_iter().map(|it| (it, StoredLeader::read(store, it))).collect(),
             ),
+            Lookup::WitnessedLeaders(until) => {
+                let (mut leaders, mut until) = (Vec::new(), Some(until));
+                while leaders.len() < WITNESSED_PER_QUERY
+                    && let Some(slot) = until.and_then(|it| store.last_witnessed(it))
+                {
+                    leaders.push((slot, StoredLeader::read(store, slot)));
+                    until = slot.0.checked_sub(1).map(Slot);
+                }
+                Found::WitnessedLeaders(leaders)
+            }
             Lookup::Weak(mut proofs) => {
                 proofs.retain(|&(slot, key)| {
                     store.proof_against(slot, key).is_some_and(|it| it.is_weak())

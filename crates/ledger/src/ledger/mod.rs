@@ -134,6 +134,7 @@ impl Ledger {
             readiness: Readiness::new(&link.env),
             out: Actions::default(),
         };
+        this.recall_older_witnesses(link);
         this.resume(link, broadcast);
         this.recall_proofs(link, broadcast, recovered.proofs);
         this

@@ -12,6 +12,7 @@ use kestrel_link::cluster::opening::OpenError;
 use kestrel_link::cluster::{BadCluster, Cluster};
 use kestrel_shred::{BlockInfo, Lane, PublicKey, Slot};
 
+use crate::equivocation::versions::Noting;
 use crate::io::storage::Dropped;
 use crate::ledger::Ledger;
 
@@ -97,6 +98,7 @@ impl Ledger {
     /// Forgets the epochs that are far behind the durable root, and then the keys that only those listed (D9).
     pub(super) fn forget_old_epochs(&mut self, link: &mut Link, broadcast: &mut Broadcast) {
         if let Some(root) = self.root()
+            && self.versions.noting == Noting::Done
             && let Some(first) = broadcast.forget_old_epochs(link, root.slot)
         {
             self.records.forget_epochs_before(first);

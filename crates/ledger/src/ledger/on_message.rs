@@ -52,15 +52,14 @@ impl Ledger {
         peer: ValidatorIndex,
         listed: &[Slot],
     ) {
-        let (env, out, start) = (&link.env, &mut link.out, self.forks.earliest_start());
+        let (env, out) = (&link.env, &mut link.out);
         if out.is_usual(env, peer)
             || listed.is_empty()
             || !broadcast.server.admit_asking_back(env, peer)
         {
             return;
         }
-        let lacking =
-            listed.iter().filter(|&&slot| slot >= start && !self.equivocations.is_settled(slot));
+        let lacking = listed.iter().filter(|&&slot| !self.equivocations.is_settled(slot));
         if let Some(&from) = out.rng.choice(Vec::from_iter(lacking)) {
             let (nonce, proofs) = (out.nonce(env), self.equivocations.page(out, from));
             out.send_message(env, peer, &Message::Request(nonce, Request::Status { from, proofs }));
@@ -183,6 +182,7 @@ impl Ledger {
             }
             Found::Review(read) => self.handle_review(link, read),
             Found::Leaders(leaders) => self.handle_recalled_leaders(link, leaders),
+            Found::WitnessedLeaders(leaders) => self.handle_witnessed_leaders(link, leaders),
             Found::Weak(proofs) => {
                 proofs.into_iter().for_each(|it| self.equivocations.recall_weak(it))
             }

@@ -11,6 +11,7 @@ use kestrel_link::io::outcome::DropReason;
 use kestrel_shred::{EquivocationProof, PublicKey, SignedHeader, Slot};
 
 use crate::equivocation::leaders::{HeldProof, StoredLeader};
+use crate::equivocation::versions::Noting;
 use crate::equivocation::{Accusation, Source};
 use crate::io::query::{Lookup, Query};
 use crate::io::storage::Unreadable;
@@ -217,12 +218,53 @@ impl Ledger {
             if let Ok(Some(leader)) = self.leader_by(link, slot, stored) {
                 self.equivocations.recall_confirmed((slot, leader));
             }
-            // The proof may be from a time when the set had no end, and so needed no notes.
-            if stored.rooted == Ok(None) && stored.noted.is_none() && self.may_forget_leaders(link)
-            {
-                self.note_leader(link, slot);
-            }
+            self.note_leader_if_lacking(link, slot, stored);
         }
+    }
+
+    /// Evidence may be from a time when the set had no end, and so needed no notes.
+    fn note_leader_if_lacking(&mut self, link: &Link, slot: Slot, stored: StoredLeader) {
+        if stored.rooted == Ok(None) && stored.noted.is_none() && self.may_forget_leaders(link) {
+            self.note_leader(link, slot);
+        }
+    }
+
+    /// Begins to note who led the slots of the validator file's set that have older witnesses.
+    /// The latest witnesses get their notes as a start compares them.
+    pub(super) fn recall_older_witnesses(&mut self, link: &Link) {
+        let cluster = &link.env.cluster;
+        // If the client opens the slots, each has had its note from the first.
+        if cluster.schedule().kind().is_clock()
+            && !cluster.is_fixed()
+            && !cluster.has_forgotten(Slot(0))
+        {
+            let last = cluster.lanes().last_place(cluster.epochs()[0].spec().last_slot);
+            self.versions.begin_noting(last);
+            self.note_older_leaders();
+        }
+    }
+
+    /// Goes on with that once the store has taken the earlier notes.
+    pub(super) fn note_older_leaders(&mut self) {
+        if let Noting::Until(slot) = self.versions.noting
+            && self.write_queue.has_few_notes()
+        {
+            self.versions.noting = Noting::Reading;
+            self.out.query(Query::own(Lookup::WitnessedLeaders(slot)));
+        }
+    }
+
+    pub(super) fn handle_witnessed_leaders(
+        &mut self,
+        link: &Link,
+        leaders: Vec<(Slot, StoredLeader)>,
+    ) {
+        let next = leaders.last().and_then(|(slot, _)| slot.0.checked_sub(1)).map(Slot);
+        self.versions.noting = next.map_or(Noting::Done, Noting::Until);
+        for (slot, stored) in leaders {
+            self.note_leader_if_lacking(link, slot, stored);
+        }
+        self.note_older_leaders();
     }
 
     /// Has the store look again at the unconfirmed proofs of these slots whose signers may now be known to have led.

@@ -165,7 +165,10 @@ impl Ledger {
             }
             (Write::Witness(_) | Write::Sync, _) => {}
             // The store keeps trying to save a note whose write failed.
-            (Write::NoteLeader(slot, _), _) => self.equivocations.leader_noted(out, slot),
+            (Write::NoteLeader(slot, _), _) => {
+                self.equivocations.leader_noted(out, slot);
+                self.note_older_leaders();
+            }
             (Write::Proof(proof), _) => {
                 self.equivocations.handle_write_result(out, proof, result);
                 broadcast.fetcher.schedule_round(now);

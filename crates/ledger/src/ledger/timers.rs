@@ -67,7 +67,7 @@ impl Ledger {
         match timer {
             Timer::Deadlines => self.deadlines.tick(env, out, &self.forks),
             Timer::StatusPoll => {
-                self.status_poller.tick(env, packets, &self.equivocations, &self.forks);
+                self.status_poller.tick(env, packets, &self.equivocations);
                 self.update_readiness(link);
             }
             Timer::Readiness => self.update_readiness(link),

@@ -12,7 +12,6 @@ use kestrel_link::wire::message::{Message, PROOF_SLOTS_PER_MESSAGE, Request};
 use kestrel_link::wire::nonce::Nonce;
 use kestrel_shred::Slot;
 
-use crate::chain::forks::Forks;
 use crate::equivocation::Equivocations;
 
 const PERIOD: Duration = ms(500);
@@ -62,16 +61,10 @@ impl StatusPoller {
         self.wake_at
     }
 
-    /// Polls a peer, and asks for the proofs from the chain's start on.
-    pub fn tick(
-        &mut self,
-        env: &Env,
-        out: &mut Outputs,
-        equivocations: &Equivocations,
-        forks: &Forks,
-    ) {
+    /// Polls a peer, and asks for the proofs that this node lacks.
+    pub fn tick(&mut self, env: &Env, out: &mut Outputs, equivocations: &Equivocations) {
         self.wake_at = env.now + PERIOD;
-        let from = self.page_from.max(forks.earliest_start());
+        let from = self.page_from;
         let proofs = equivocations.page(out, from);
         self.page_from = proofs.get(PROOF_SLOTS_PER_MESSAGE - 1).map_or(Slot(0), |end| end.next());
         // Half the polls go to a peer drawn by stake, so that a crowd of silent small validators

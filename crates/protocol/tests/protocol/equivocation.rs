@@ -1,5 +1,6 @@
 use kestrel_protocol::{
-    Body, Cluster, Event, RelayMapId, Route, StoreReader, ValidatorFile, Write,
+    BlockInfo, Body, Cluster, EpochSpec, Event, RelayMapId, Route, StoreReader, ValidatorFile,
+    Write,
 };
 use kestrel_shred::{BlockRef, CodedSet, EquivocationProof, Shred, Shredder, Slot, Witness};
 
@@ -356,9 +357,8 @@ fn a_proof_is_taken_for_a_slot_that_is_live_was_opened_or_has_a_block() {
     }
 }
 
-/// Whether a node notes who led each of these slots, once its fixed set has been given an end. It has a proof of slot 1,
-/// and a witness of each later one.
-fn notes_leaders_of_an_ended_set(last: u64) -> bool {
+/// A fixed set is given an end. The disk of node 1 has a proof of slot 1, and a witness of each later one up to `last`.
+fn an_ended_set(last: u64) -> Net {
     let mut net = Net::new(file([1; 4]));
     for slot in 1..=last {
         let leader = net.cluster.signer(Slot(slot)).copied();
@@ -373,6 +373,15 @@ fn notes_leaders_of_an_ended_set(last: u64) -> bool {
     }
     net.nodes[1].disk.apply(Write::Sync).unwrap();
     net.cluster = Cluster::new(ending(9999, file([1; 4]))).unwrap().into();
+    net
+}
+
+/// Whether that node then notes who led each of those slots.
+fn notes_leaders_of_an_ended_set(last: u64) -> bool {
+    notes_leaders_after_a_restart(&mut an_ended_set(last), last)
+}
+
+fn notes_leaders_after_a_restart(net: &mut Net, last: u64) -> bool {
     net.restart(1, net.nodes[1].disk.clone());
     net.run(5000);
     (1..=last)
@@ -388,7 +397,29 @@ fn the_leaders_of_proofs_and_witnesses_are_noted_once_a_fixed_set_has_an_end() {
 
 // Bug 1394.
 #[test]
-#[should_panic(expected = "notes_leaders")]
 fn the_leaders_of_older_witnesses_are_noted_as_soon() {
     assert!(notes_leaders_of_an_ended_set(1200));
+}
+
+// Bug 1394.
+#[test]
+fn an_ended_set_is_forgotten_only_once_the_leaders_of_its_witnesses_are_noted() {
+    let mut net = an_ended_set(3000);
+    let members = &net.cluster.epochs()[0].spec().validators[..1];
+    let epochs = (10_000..=10_100).map(|it| EpochSpec::new(Slot(it)..=Slot(it), members.into()));
+    let sets = sign(&net, 0, 10_100, None, b"a");
+    let block = id_of(&sets);
+    let info = BlockInfo { block, parent: None, len: 1, signer: key(0).public() };
+    let rooting = [
+        Write::Set(sets[0].set()),
+        Write::Block(info, vec![block.id.into()]),
+        Write::Root(vec![block]),
+    ];
+    for write in epochs.map(Write::Epoch).chain(rooting) {
+        net.nodes[1].disk.apply(write).unwrap();
+    }
+    net.nodes.iter_mut().for_each(|it| it.paused = true);
+    net.run_to_slot(10_101);
+    assert!(notes_leaders_after_a_restart(&mut net, 3000));
+    assert!(net.nodes[1].protocol.cluster().has_forgotten(Slot(0)));
 }

@@ -396,11 +396,10 @@ fn a_crash_just_after_a_burst_of_second_versions_loses_none() {
     assert_eq!(net.nodes[1].disk.recovered().proofs.len(), rivals.len());
 }
 
-/// Node 1 ends 3 s after a burst of second versions, whose blocks its store cannot reach.
-fn end_while_comparisons_hang(is_clean: bool) {
-    let (mut net, rivals) = rivals_of_rooted_blocks();
+/// Node 1 is sent these sets, and for the next 3 s its store cannot reach their slots' blocks.
+fn send_while_comparisons_hang(net: &mut Net, sets: &[CodedSet]) {
     net.nodes[1].unanswered = Some(Default::default());
-    rivals.iter().for_each(|set| send(&mut net, 1, Route::LATER_WAVE, set));
+    sets.iter().for_each(|set| send(net, 1, Route::LATER_WAVE, set));
     for _ in 0..6 {
         net.run(500);
         for query in net.nodes[1].unanswered.replace(Default::default()).unwrap() {
@@ -410,6 +409,12 @@ fn end_while_comparisons_hang(is_clean: bool) {
             }
         }
     }
+}
+
+/// Node 1 ends just after such a burst of second versions.
+fn end_while_comparisons_hang(is_clean: bool) {
+    let (mut net, rivals) = rivals_of_rooted_blocks();
+    send_while_comparisons_hang(&mut net, &rivals);
     if is_clean {
         net.with(1, |protocol, _| protocol.save_evidence());
     }
@@ -430,6 +435,22 @@ fn a_stop_keeps_a_burst_of_second_versions_whose_comparisons_hang() {
 #[should_panic(expected = "one is lost")]
 fn a_crash_loses_none_of_a_burst_of_second_versions_whose_comparisons_hang() {
     end_while_comparisons_hang(false);
+}
+
+// Bug 1393.
+#[test]
+fn replayed_history_leaves_a_bounded_number_of_witnesses_while_comparisons_hang() {
+    let (mut net, _) = rivals_of_rooted_blocks();
+    let mut tip = None;
+    let replayed = Vec::from_iter((1..800).step_by(2).map(|slot| {
+        let mut sets = sign(&net, HOSTILE, slot, tip, &[1; 3000]);
+        tip = Some(id_of(&sets));
+        sets.remove(0)
+    }));
+    assert_eq!(net.nodes[1].protocol.root(), tip);
+    send_while_comparisons_hang(&mut net, &replayed);
+    let kept = net.nodes[1].disk.recovered().witnessed.len();
+    assert!(kept <= 260, "{kept} witnesses");
 }
 
 // Bug 1110.
@@ -496,6 +517,31 @@ fn a_version_that_comes_before_its_epoch_survives_a_restart() {
     send(&mut net, 1, Route::LATER_WAVE, &versions[1][0]);
     net.run(10_000);
     assert!(is_proved(&mut net, &versions), "the first version left no witness");
+}
+
+// Bug 1497.
+#[test]
+#[should_panic(expected = "after 8200 more sets")]
+fn versions_that_come_before_their_epoch_are_proved_however_many_sets_follow() {
+    for more in [8000, 8200] {
+        let mut net = Net::until(0, 4);
+        let flood = |net: &mut Net, slots: std::ops::Range<u64>| {
+            for slot in slots {
+                let sets = sign(net, HOSTILE, slot, None, b"early");
+                send(net, 1, Route::LATER_WAVE, &sets[0]);
+            }
+        };
+        flood(&mut net, 100..400);
+        let versions = versions(&net, 1, [1, 1], 0);
+        versions.iter().for_each(|sets| send(&mut net, 1, Route::LATER_WAVE, &sets[0]));
+        flood(&mut net, 400..400 + more);
+        net.run_to_slot(2);
+        let longer = through(99, net.cluster.epochs()[0].spec().clone());
+        (0..4)
+            .for_each(|node| net.with(node, |it, now| it.add_epoch(now, longer.clone())).unwrap());
+        net.run(10_000);
+        assert!(is_proved(&mut net, &versions), "after {more} more sets");
+    }
 }
 
 // Bug 80.
@@ -704,7 +750,6 @@ fn conflicting_sets_are_proved_everywhere_whoever_gets_them_and_when() {
 
 // Bug 1495.
 #[test]
-#[should_panic(expected = "the joiner lacks it")]
 fn a_late_joiner_gets_the_proof_of_a_slot_before_its_start() {
     let mut net = cluster(ScheduleKind::Clock, true, 1);
     net.nodes[3].linked = false;
