@@ -45,12 +45,41 @@ impl Disk for OsDisk {
     }
 
     fn lock(&self, dir: &Path) -> io::Result<Box<dyn Send + Sync>> {
-        let dir = File::open(dir)?;
-        dir.try_lock()?;
-        Ok(Box::new(dir))
+        lock_dir(File::open(dir)?)
     }
 
     fn pinned(&self, dir: &Path) -> io::Result<Option<Arc<dyn Disk>>> {
         Ok(Some(Arc::new(PinnedDir::open(dir)?)))
+    }
+}
+
+/// Locks `dir` until the result is dropped.
+pub(super) fn lock_dir(dir: File) -> io::Result<Box<dyn Send + Sync>> {
+    dir.try_lock()?;
+    Ok(Box::new(Locked(dir)))
+}
+
+struct Locked(File);
+
+impl Drop for Locked {
+    fn drop(&mut self) {
+        // Closing is not enough while a child that another thread is starting has a copy of the descriptor.
+        let _ = self.0.unlock();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    // Bug 1682.
+    #[test]
+    fn a_lock_ends_although_a_copy_of_its_descriptor_is_open() {
+        let folder = tempfile::tempdir().unwrap();
+        let dir = File::open(folder.path()).unwrap();
+        let lock = lock_dir(dir.try_clone().unwrap()).unwrap();
+        assert!(OsDisk.lock(folder.path()).is_err());
+        drop(lock);
+        assert!(OsDisk.lock(folder.path()).is_ok());
     }
 }

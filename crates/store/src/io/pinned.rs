@@ -12,6 +12,7 @@ use rustix::fs::{AtFlags, CWD, Dir, Mode, OFlags, mkdirat, openat, renameat, unl
 
 use crate::error::if_found;
 use crate::io::disk::{Access, Disk, DiskFile};
+use crate::io::os_disk::lock_dir;
 use crate::io::os_file::open_file;
 
 const DIRECTORY: OFlags = OFlags::RDONLY.union(OFlags::DIRECTORY).union(OFlags::CLOEXEC);
@@ -77,9 +78,7 @@ impl Disk for PinnedDir {
     }
 
     fn lock(&self, dir: &Path) -> io::Result<Box<dyn Send + Sync>> {
-        let dir = self.open_dir(dir)?;
-        dir.try_lock()?;
-        Ok(Box::new(dir))
+        lock_dir(self.open_dir(dir)?)
     }
 
     fn is_in_place(&self) -> io::Result<bool> {
