@@ -11,7 +11,7 @@
 //! ```
 
 use std::fs::File;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -58,10 +58,12 @@ impl Entry {
         let len = file.read_at(&mut bytes, 0).with_context(|| path.to_string())?;
         let text = str::from_utf8(&bytes[..len]).unwrap_or_default();
         ensure!(text != IN_A_NODE, "{path} says that the key has been used in a node: {REMEDY}");
-        // A line that was written before its file was made has been restored, with its time.
+        // A line that was written before its file was made has been restored, with its time. But if that
+        // write was the file's last change, nothing has set its time, and it is the clock that has gone back.
         let found = file.metadata()?;
         let times = found.modified().ok().zip(found.created().ok());
-        let is_older = times.is_some_and(|(written, made)| written < made);
+        let is_set = (found.mtime(), found.mtime_nsec()) != (found.ctime(), found.ctime_nsec());
+        let is_older = is_set && times.is_some_and(|(written, made)| written < made);
         Self::parse(text, &stamp_of(file)?, is_older)
             .filter(|_| len < MAX_BYTES)
             .with_context(|| format!("the record {path} is empty, cut short or garbled: {REMEDY}"))
