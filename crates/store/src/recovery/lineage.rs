@@ -161,11 +161,11 @@ impl Lineage<'_> {
     fn versions(&self, first: u32) -> Result<Versions> {
         let listed = self.objects.listed.range(first..).map(|(&segment, _)| segment);
         let numbers = listed.flat_map(|it| [it.saturating_sub(1).max(first), it, it + 1]);
-        let mut versions = Versions::new();
+        let (mut versions, mut has_parted) = (Versions::new(), false);
         for segment in BTreeSet::from_iter(numbers.chain(self.local.last().copied())) {
             let mut rivals = self.rivals(segment)?;
             for version in &mut rivals {
-                let is_allowed = link_back(&versions, segment, version);
+                let is_allowed = link_back(&versions, segment, version).unwrap_or(!has_parted);
                 let named =
                     self.named.get(&segment).map(|it| it.id).filter(|&it| self.objects.has(it));
                 version.is_possible &= self.is_local(segment)
@@ -176,6 +176,7 @@ impl Lineage<'_> {
                     earlier[only].is_continued |= version.is_possible;
                 }
             }
+            has_parted |= shows_another_line(&rivals);
             versions.extend((!rivals.is_empty()).then_some((segment, rivals)));
         }
         Ok(versions)
@@ -265,9 +266,17 @@ impl Lineage<'_> {
     }
 }
 
-/// Finds the versions from which one may go on, and returns whether they allow it in the folder's line. If the one
-/// before it is lost, it may come from any earlier line, and so each of those must be possible.
-fn link_back(earlier: &Versions, segment: u32, version: &mut Version) -> bool {
+/// Whether one of a segment's versions is ruled out, and is not just an allowed one that was stored a second time.
+fn shows_another_line(rivals: &[Version]) -> bool {
+    let is_allowed = |seal| rivals.iter().any(|it| it.is_possible && it.seal == Some(seal));
+    rivals
+        .iter()
+        .any(|it| !it.is_possible && !it.seal.and_then(Tag::if_any).is_some_and(is_allowed))
+}
+
+/// Finds the versions from which one may go on. If a tag proves it, this returns whether they allow it in the folder's
+/// line. Otherwise it may just as well come from any earlier line that has lost the segments in between.
+fn link_back(earlier: &Versions, segment: u32, version: &mut Version) -> Option<bool> {
     for (&number, rivals) in earlier.iter().rev() {
         let is_tagged =
             |it: &Version| number + 1 == segment && it.seal.is_some() && it.seal == version.label;
@@ -281,12 +290,11 @@ fn link_back(earlier: &Versions, segment: u32, version: &mut Version) -> bool {
             .map(|it| (number, it))
             .collect();
         if !version.after.is_empty() {
-            let mut possible = version.after.iter().map(|it| rivals[it.1].is_possible);
-            let is_allowed = if is_certain { possible.any(|it| it) } else { possible.all(|it| it) };
-            return is_allowed;
+            let is_proven = is_certain && version.label != Some(Tag::NONE);
+            return is_proven.then(|| version.after.iter().any(|it| rivals[it.1].is_possible));
         }
     }
-    true
+    None
 }
 
 /// Whether two tags can be the same. One that is lost, or is from a recovery, contradicts nothing.

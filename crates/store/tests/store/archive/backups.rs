@@ -21,11 +21,11 @@ use crate::recovery::without_caches;
 use crate::script::Script;
 
 /// A data folder, and the archive that its config names.
-struct Site {
-    image: Image,
-    archive: FrailArchive,
+pub struct Site {
+    pub image: Image,
+    pub archive: FrailArchive,
     /// Whether the operator accepts the archive, whatever it holds.
-    adopts: bool,
+    pub adopts: bool,
 }
 
 /// Whether an object is cut short or has a bad sector, which only reading it shows.
@@ -49,7 +49,7 @@ impl Clone for Site {
 
 impl Site {
     /// The site after a recovery and a power cut, and its disk at each step.
-    fn recover(&self) -> (Self, Vec<Image>) {
+    pub fn recover(&self) -> (Self, Vec<Image>) {
         let (disk, archive) = (FrailDisk::new(self.image.clone()), Arc::new(self.archive.clone()));
         disk.machine().history = Some(Vec::new());
         let mut recovery = Recovery::open(Arc::new(disk.clone()), DATA.as_ref()).unwrap();
@@ -148,7 +148,7 @@ fn signed(recovered: &Recovered) -> impl Iterator<Item = u64> {
 }
 
 #[track_caller]
-fn assert_includes<T: Ord + Debug>(
+pub fn assert_includes<T: Ord + Debug>(
     what: &str,
     more: impl IntoIterator<Item = T>,
     less: impl IntoIterator<Item = T>,

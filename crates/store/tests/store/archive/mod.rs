@@ -9,6 +9,7 @@ mod moving;
 mod pruning;
 mod reading;
 mod recovery;
+mod restores;
 mod room;
 mod verify;
 
