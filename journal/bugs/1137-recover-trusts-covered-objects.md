@@ -9,4 +9,13 @@
 - **Test:** `a_recovery_makes_up_for_a_damaged_object_that_the_checkpoint_covers`, which was expected to fail before.
 - **Cost:** 48 bytes of the index for each such segment, whose blocks every recovery reads. Each completed block is looked for among those drops.
 
-A later probe of the store found that a block which was archived, pruned, stored again and then damaged stays damaged, even after an adoption. The likely cause is that `is_worse` in `recovery/replay.rs` compares only held copies.
+## A copy that was pruned in between
+
+A block that was archived, pruned, stored again and then damaged stayed damaged, even after an adoption, since `is_worse` compares only held copies.
+A recovery now remembers where each dropped copy was. At its end it mends from those the held blocks that cannot be read, which costs a read of each block that was stored again.
+`a_copy_that_was_archived_and_then_pruned_makes_up_for_a_later_one` shows that. It also showed that a first version lost the chain once the index was gone too, so the log is now told of those blocks again.
+
+## Why the rest stays open
+
+Without marks, only the whole history shows which blocks have two copies. Nor does an index say whether a release with marks has written all of it, so every recovery would have to download everything.
+`kestrel archive adopt` does just that.

@@ -14,6 +14,7 @@
 //! ```
 
 mod folder;
+mod listing;
 
 use std::io;
 use std::ops::Range;
@@ -64,12 +65,14 @@ pub fn folder(path: impl AsRef<std::path::Path>) -> io::Result<Arc<dyn Archive>>
     Ok(Arc::new(Folder(std::path::absolute(path)?)))
 }
 
-/// An archive under `prefix` in an S3 bucket.
+/// An archive under `prefix` in an S3 bucket. This sets the builder's retries, timeout and HTTP connector. To keep
+/// your own, use [`from_store`].
 pub fn s3(bucket: AmazonS3Builder, prefix: &str) -> io::Result<Arc<dyn Archive>> {
     // This fails only if the process has already chosen its cryptography, which is as good.
     #[allow(deprecated, reason = "the gRPC API uses ring too, and rustls needs a single default")]
     let _ = rustls::crypto::ring::default_provider().install_default();
-    let bucket = with_limits(bucket).build().map_err(io::Error::other)?;
+    let bucket = with_limits(bucket).with_http_connector(listing::Connector);
+    let bucket = bucket.build().map_err(io::Error::other)?;
     from_store(Arc::new(PrefixStore::new(bucket, prefix)))
 }
 
@@ -175,6 +178,13 @@ impl Archive for Remote {
             names.extend(self.list(directory.as_ref())?);
         }
         Ok(names)
+    }
+
+    fn check_access(&self, name: &str) -> io::Result<()> {
+        // Only a call shows what a bucket's policy allows under a prefix.
+        let trial = format!("{name}.write-test");
+        self.put(&trial, "kestrel doctor\n".into())?;
+        self.get(&trial, 0..1).map(drop)
     }
 }
 
@@ -284,6 +294,39 @@ mod tests {
         archive.put("a/b", "bytes".into())
     }
 
+    fn bucket_that_answers(status: u16, body: String) -> io::Result<Arc<dyn Archive>> {
+        let listener = TcpListener::bind("127.0.0.1:0")?;
+        let bucket = AmazonS3Builder::new()
+            .with_endpoint(format!("http://{}", listener.local_addr()?))
+            .with_bucket_name("bucket")
+            .with_allow_http(true)
+            .with_skip_signature(true);
+        std::thread::spawn(move || {
+            let head = format!("content-length: {}\r\nconnection: close", body.len());
+            for mut stream in listener.incoming().flatten() {
+                BufReader::new(&stream).lines().map_while(Result::ok).find(String::is_empty);
+                let _ = write!(stream, "HTTP/1.1 {status} Answer\r\n{head}\r\n\r\n{body}");
+            }
+        });
+        s3(bucket, "")
+    }
+
+    // Bug 1502.
+    #[test]
+    fn a_web_page_does_not_pass_for_an_empty_listing() -> io::Result<()> {
+        assert!(bucket_that_answers(200, "<html>Back soon</html>".into())?.list("a").is_err());
+        assert!(bucket_that_answers(200, "<ListBucketResult/>".into())?.list("a")?.is_empty());
+        Ok(())
+    }
+
+    // Bug 1566.
+    #[test]
+    fn a_bucket_is_asked_whether_it_allows_a_name() -> io::Result<()> {
+        let bucket = bucket_that_answers(403, "<Error><Code>AccessDenied</Code></Error>".into())?;
+        assert_eq!(bucket.check_access("a/b").unwrap_err().kind(), io::ErrorKind::PermissionDenied);
+        Ok(())
+    }
+
     #[test]
     fn a_bucket_that_is_absent_is_down_and_an_object_that_is_absent_is_not() -> io::Result<()> {
         use io::ErrorKind::{NotFound, PermissionDenied};
@@ -293,21 +336,8 @@ mod tests {
             (403, "AccessDenied", Err(PermissionDenied)),
             (401, "Unauthorized", Err(PermissionDenied)),
         ] {
-            let listener = TcpListener::bind("127.0.0.1:0")?;
-            let bucket = AmazonS3Builder::new()
-                .with_endpoint(format!("http://{}", listener.local_addr()?))
-                .with_bucket_name("bucket")
-                .with_allow_http(true)
-                .with_skip_signature(true);
-            std::thread::spawn(move || {
-                let body = format!("<Error><Code>{code}</Code></Error>");
-                let head = format!("content-length: {}\r\nconnection: close", body.len());
-                for mut stream in listener.incoming().flatten() {
-                    BufReader::new(&stream).lines().map_while(Result::ok).find(String::is_empty);
-                    let _ = write!(stream, "HTTP/1.1 {status} {code}\r\n{head}\r\n\r\n{body}");
-                }
-            });
-            let read = s3(bucket, "")?.get("a", 0..10);
+            let body = format!("<Error><Code>{code}</Code></Error>");
+            let read = bucket_that_answers(status, body)?.get("a", 0..10);
             assert_eq!(read.map_err(|error| error.kind()), expected, "{code}");
         }
         Ok(())

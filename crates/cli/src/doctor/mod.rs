@@ -99,11 +99,17 @@ fn now() -> Time {
 }
 
 fn folder(config: &Config) -> Finding {
-    match Node::check_folder(config) {
+    if let Err(error) = Node::check_folder(config) {
+        return would_not_start(error);
+    }
+    match Reader::open(&config.data_dir).map_or(Ok(()), |reader| reader.check_access()) {
         Ok(()) => Finding::Good(
             "the data folder opens, and fits the config and the validator file".into(),
         ),
-        Err(error) => would_not_start(error),
+        Err(error) => Finding::Failure(
+            error.to_string(),
+            "give the node's user access to every file of the data folder".into(),
+        ),
     }
 }
 
@@ -146,7 +152,8 @@ fn secrets(file: &NodeFile) -> Finding {
     // A token, a TLS key and the folder's secret may be shared with a group; the validator's keys may not.
     let identity = file.data_dir.as_ref().map(|dir| dir.join("identity"));
     let shared = [&file.api.token_file, &file.api.tls_key_file, &identity].into_iter().flatten();
-    let keys = [&file.key_file].into_iter().chain(&file.signing_key_file);
+    let keys =
+        [&file.key_file].into_iter().chain(&file.signing_key_file).chain(&file.spare_key_file);
     let secrets = keys.map(|path| (path, 0o077)).chain(shared.map(|path| (path, 0o007)));
     let exposed = secrets.filter(|(path, forbidden)| {
         fs::metadata(path).is_ok_and(|file| file.permissions().mode() & forbidden != 0)

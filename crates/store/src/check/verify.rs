@@ -4,10 +4,11 @@ use kestrel_protocol::BlockInfo;
 use kestrel_shred::{BlockRef, CodedSet, PerLane, PublicKey, Set, Slot};
 
 use crate::check::copies::{Flaw, Round, is_in_use};
-use crate::error::Error;
-use crate::format::folder::SEGMENTS;
+use crate::error::{At, Error, if_found};
+use crate::format::folder::{Name, SEGMENTS};
 use crate::format::record::{Link, StoredSet};
 use crate::format::segment::Position;
+use crate::io::disk::Access;
 use crate::read::reader::Reader;
 
 /// What [`Reader::verify`] looked at, and what it found.
@@ -70,6 +71,16 @@ impl Reader {
         }
         report.flaws.iter_mut().for_each(|flaw| flaw.renumber(self.lanes()));
         report
+    }
+
+    /// Checks that this user may open every segment. A start opens only the latest.
+    pub fn check_access(&self) -> Result<(), Error> {
+        let folder = &self.shared.folder;
+        folder.numbers(SEGMENTS)?.into_iter().try_for_each(|number| {
+            let path = folder.path_of(Name::Segment(number));
+            // A running node may have moved it meanwhile.
+            if_found(folder.disk.open(&path, Access::Read)).map(drop).at(&path)
+        })
     }
 
     fn verify_files(&self, flaws: &mut Vec<Flaw>) -> Result<(), Error> {

@@ -26,9 +26,17 @@ pub struct Run {
 fields!(Run: number, pages, slots);
 
 impl Run {
-    /// Durably makes a run of these entries. There is at least one.
-    pub fn create(folder: &Folder, entries: &BTreeMap<Key, Bytes>) -> Result<Self> {
-        let number = folder.random()?;
+    /// Durably makes a run of these entries. There is at least one. It replaces no run that is `in_use`, even if the
+    /// disk repeats a random number.
+    pub fn create(
+        folder: &Folder,
+        entries: &BTreeMap<Key, Bytes>,
+        in_use: &[Self],
+    ) -> Result<Self> {
+        let mut number = folder.random()?;
+        while in_use.iter().any(|run| run.number == number) {
+            number = number.wrapping_add(1);
+        }
         let (name, mut pages, mut payload) = (Name::Run(number), Vec::new(), Vec::new());
         let page_key = folder.key(name);
         for (key, value) in entries {

@@ -12,12 +12,11 @@ use crate::read::reader::Reader;
 use crate::recovery::restate::for_each_entry;
 use crate::recovery::sources;
 
-/// Whether a block is damaged in a segment before `end` that has later copies.
-pub fn any_is_damaged(reader: &Reader, end: u32) -> Result<bool> {
+/// Whether a block is damaged in a segment that has later copies.
+pub fn any_is_damaged(reader: &Reader) -> Result<bool> {
     let (shared, mut segments) = (&reader.shared, BTreeSet::new());
     for_each_entry(shared, Table::Segments, Lane(0), |(key, _)| {
-        let number = key.slot.0 as u32;
-        segments.extend((key.id == HAS_LATER_COPIES && number < end).then_some(number));
+        segments.extend((key.id == HAS_LATER_COPIES).then_some(key.slot.0 as u32));
         Ok(())
     })?;
     if segments.is_empty() {

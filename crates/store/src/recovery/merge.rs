@@ -152,9 +152,7 @@ impl Merger {
         let state = &mut *shared.state.lock();
         self.stranded.clear();
         std::mem::take(&mut self.parted).into_iter().for_each(|it| _ = self.root(state, it));
-        if !state.lost.is_empty() {
-            state.ends.lanes().iter().for_each(|lane| extend(state, Slot(lane.0.into())));
-        }
+        state.ends.lanes().iter().for_each(|lane| extend(state, Slot(lane.0.into())));
     }
 
     fn epoch(&mut self, state: &mut State, frame: Position, epoch: StoredEpoch) {

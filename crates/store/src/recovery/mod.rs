@@ -147,13 +147,13 @@ impl Recovery {
         }
         let Self { stock, lock, adopts, local_limit } = self;
         let skipped = stock.skipped_by(&plan);
+        let could_read_more = plan.base.segment > 0 && stock.reaches_all()?;
         let mut work = Rebuild::new(stock, lock, &plan, adopts);
         let mut offer = work.run(plan, adopts, &mut progress)?;
         // The objects that were skipped may have earlier copies of what is lost. If one of them is lost, others may be damaged.
         let first_lost = work.reader.shared.state.lock().lost.first().copied();
-        let has_skipped_loss = skipped > 0
-            && (first_lost.is_some_and(|it| it < skipped)
-                || later_copies::any_is_damaged(&work.reader, skipped)?);
+        let has_skipped_loss = first_lost.is_some_and(|it| it < skipped)
+            || could_read_more && later_copies::any_is_damaged(&work.reader)?;
         if has_skipped_loss || first_lost.is_some() && skipped > 0 {
             work.stock = work.stock.taken_again()?;
             if has_skipped_loss || work.stock.base()?.segment == 0 {
@@ -273,6 +273,7 @@ impl Rebuild {
             }
         }
         let is_index_ahead = replay.add_salvage()?;
+        let with_dropped_copies = replay.use_dropped_copies()?;
         let offer = replay.add_other_copies()?;
         replay.settle_freed_forks()?;
         progress(segments.len(), segments.len());
@@ -291,7 +292,7 @@ impl Rebuild {
         }
         // An object that no record names may be another copy's, and so lack this one's blocks.
         let unnamed = replay.plan.moved.iter().filter(|(_, it)| !it.is_sound).map(|(&it, _)| it);
-        let absent = lost.into_iter().chain(unnamed).collect();
+        let absent = lost.into_iter().chain(unnamed).chain(with_dropped_copies).collect();
         Ok((restate::restate(&self.reader, &absent, replay.parted_roots(), segments.end)?, offer))
     }
 

@@ -1,7 +1,8 @@
 //! Reading the log segment by segment, each from wherever it is, and then adding what only other sources know.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use kestrel_protocol::Dropped;
 use kestrel_shred::BlockRef;
 
 use crate::archive::object::{Note, Object};
@@ -34,6 +35,9 @@ pub struct Replay<'a> {
     merger: Merger,
     /// The segments that have a file, in order.
     files: Vec<u32>,
+    /// The copies of the last [`Dropped::KEPT`] blocks that were dropped, and of earlier ones that were stored again.
+    dropped: VecDeque<Link>,
+    stored_again: Vec<Link>,
 }
 
 /// How a segment ends.
@@ -48,8 +52,9 @@ struct Ending {
 impl<'a> Replay<'a> {
     pub fn new(reader: &'a Reader, objects: Option<&'a Objects>, plan: Plan) -> Result<Self> {
         let (folder, merger) = (&reader.shared.folder, Merger::new(reader.clone()));
+        let (files, (dropped, stored_again)) = (folder.numbers(SEGMENTS)?, Default::default());
         let mut replay =
-            Self { reader, folder, objects, plan, merger, files: folder.numbers(SEGMENTS)? };
+            Self { reader, folder, objects, plan, merger, files, dropped, stored_again };
         _ = objects.map(|it| reader.shared.archive.set(it.link.clone()));
         let archived = reader.shared.state.lock().archived.clone();
         replay.note_move(archived);
@@ -194,6 +199,9 @@ impl<'a> Replay<'a> {
         {
             return Ok(());
         }
+        if let Record::Dropped(_, what) = record {
+            what.block().map_or(Ok(()), |block| self.note_drop(block))?;
+        }
         match record {
             Record::Archived(archived) => self.note_move(archived),
             Record::Entry(key, _) if key.is_of_lost_run() => {}
@@ -203,6 +211,33 @@ impl<'a> Replay<'a> {
             record => self.merger.apply(frame, record)?,
         }
         Ok(())
+    }
+
+    fn note_drop(&mut self, block: BlockRef) -> Result<()> {
+        self.dropped.extend(self.reader.shared.state.lock().forks.get(&block).map(|it| it.link));
+        for old in self.dropped.drain(..self.dropped.len().saturating_sub(Dropped::KEPT)) {
+            self.stored_again.extend(self.reader.link(old.info.block)?.map(|_| old));
+        }
+        Ok(())
+    }
+
+    /// Mends each damaged block from a copy that was dropped before it was stored again. An object keeps such a copy.
+    /// Returns the segments of the dropped copies that are now in use, since no record may say that they are held.
+    pub fn use_dropped_copies(&mut self) -> Result<BTreeSet<u32>> {
+        let mut in_use = BTreeSet::new();
+        for &copy in self.stored_again.iter().chain(&self.dropped) {
+            let segment = copy.frame.segment;
+            if !self.has_file(segment)
+                && let Some(held) = self.reader.link(copy.info.block)?
+                && (held.frame == copy.frame || !self.is_readable(held)?)
+                && self.is_readable(copy)?
+            {
+                let manifest = self.reader.with_archive().read_manifest(copy)?;
+                self.merger.apply(copy.frame, Record::Mended(manifest))?;
+                in_use.insert(segment);
+            }
+        }
+        Ok(in_use)
     }
 
     /// Whether a node could not read this new copy of a block, and can read the one that is held.

@@ -107,6 +107,14 @@ impl Stock {
         if skips_objects { plan.base.segment } else { 0 }
     }
 
+    /// Whether every segment is within reach, so that the log can be read from its beginning.
+    pub fn reaches_all(&self) -> Result<bool> {
+        match self.objects.as_ref().map_or_else(|| self.check_needs_no_archive(0), |_| Ok(())) {
+            Err(Error::NoArchive) => Ok(false),
+            checked => checked.map(|()| true),
+        }
+    }
+
     /// The room that it takes to write the files anew from their objects, and how much of it they keep.
     pub fn bytes_to_complete(&self, plan: &Plan) -> Result<(u64, u64)> {
         let (mut most, mut kept) = (0, 0);

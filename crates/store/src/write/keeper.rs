@@ -183,11 +183,11 @@ fn punch(folder: &Folder, extents: &[Extent], is_sealed: bool) -> Result<()> {
 /// are not much larger than it is, so there are few small runs, and an entry is rewritten only a few times.
 fn add_run(
     folder: &Folder,
-    runs: &[Run],
+    in_use: &[Run],
     newer: &[Arc<Entries>],
     mut merged_pages: usize,
 ) -> Result<Vec<Run>> {
-    let mut runs = runs.to_vec();
+    let mut runs = in_use.to_vec();
     let newer = newer.iter().flat_map(|entries| entries.iter().map(|(&key, it)| (key, it.clone())));
     let mut parts = VecDeque::from([Vec::from_iter(newer)]);
     let bytes: usize = parts[0].iter().map(|(key, value)| size_of_val(key) + value.len()).sum();
@@ -205,7 +205,7 @@ fn add_run(
     if pages > 0 {
         let mut entries = Entries::new();
         entries.extend(parts.into_iter().flatten());
-        runs.push(Run::create(folder, &entries)?);
+        runs.push(Run::create(folder, &entries, in_use)?);
     }
     Ok(runs)
 }

@@ -337,6 +337,19 @@ fn a_late_joiner_keeps_its_chain_if_only_the_checkpoint_knows_its_first_block() 
     search(1003..1004);
 }
 
+// Bug 1500.
+#[test]
+fn a_recovery_takes_an_earlier_copy_from_the_folder_itself() {
+    search(2192..2193);
+}
+
+// At these seeds two disks draw the same numbers.
+#[test]
+fn a_new_file_of_the_index_replaces_none_that_is_in_use() {
+    search(106..107);
+    search(702..703);
+}
+
 // Bug 1564.
 #[test]
 #[should_panic(expected = "lacks rooted blocks: [BlockRef { slot: Slot(1),")]
@@ -346,7 +359,6 @@ fn an_early_root_stays_rooted_although_a_later_block_of_the_chain_is_in_no_sourc
 
 // Bug 1565.
 #[test]
-#[should_panic(expected = "lacks rooted blocks: [BlockRef { slot: Slot(1),")]
 fn a_recovery_roots_the_held_parent_of_a_chains_first_block() {
     search(2333..2334);
 }

@@ -402,3 +402,14 @@ fn large_segments_from_before_the_limit_move_one_at_a_time_and_free_the_disk_as_
     assert_eq!(archiver.counts().uploads, 1);
     assert!((21 << 20..30 << 20).contains(&archiver.local_bytes().unwrap()));
 }
+
+// Bug 1660.
+#[test]
+#[should_panic(expected = "over the limit")]
+fn a_segment_that_may_not_be_opened_holds_up_no_later_one() {
+    let rig = Rig::holding(&history());
+    rig.frail.disk.machine().forbidden = Some("/data/segments/0000000001".into());
+    (0..100).for_each(|_| _ = rig.archiver.step());
+    rig.frail.disk.machine().forbidden = None;
+    assert!(rig.local_bytes() <= LIMIT, "over the limit, with {} objects", rig.objects().len());
+}

@@ -6,10 +6,10 @@ use std::sync::Arc;
 use kestrel_protocol::{Dropped, StoreReader, Write};
 use kestrel_shred::{Lane, Slot};
 use kestrel_store::{Error, Recovery};
-use kestrel_testkit::{FrailArchive, FrailDisk, Image};
+use kestrel_testkit::{FrailArchive, FrailDisk, Image, flipped};
 
 use super::{LIMIT, Rig, history};
-use crate::blocks::{Block, SET, apply, chain, epoch, note, witness};
+use crate::blocks::{Block, SET, apply, chain, epoch, note, prune, witness};
 use crate::folders::{DATA, Frail};
 
 /// The folder after it has lost every file but its identity and perhaps its segments, and has been recovered.
@@ -472,4 +472,28 @@ fn a_freed_fork_whose_segment_never_moved_is_not_held_although_the_later_segment
     let keeps = |file: &Path| file.starts_with("/data/segments") && file <= last.as_path();
     let found = rig.restart_on(recover_with(&rig, &rig.archive, keeps).unwrap());
     assert!(matches!(found.read(&fork), Err(Error::NotHeld(_))));
+}
+
+// Bug 1137.
+#[test]
+fn a_copy_that_was_archived_and_then_pruned_makes_up_for_a_later_one() {
+    let blocks = history();
+    let mut rig = Rig::holding(&[]);
+    blocks[..20].iter().for_each(|it| apply(&mut rig.frail.store, &it.writes()));
+    rig.settle();
+    assert!(!rig.is_local(&blocks[1]));
+    apply(&mut rig.frail.store, &[prune(&blocks[..20])]);
+    rig.root(&blocks[..20]);
+    rig.settle();
+    let (file, set) = rig.reader.with_archive().locate(blocks[1].info.block).unwrap().remove(0);
+    let number = format!("/{}-", file.file_name().unwrap().display());
+    let name = rig.objects().into_iter().find(|it| it.contains(&number)).unwrap();
+    let sound = rig.archive.shelf().objects.remove(&name).unwrap();
+    for harmed in [None, Some(flipped(&sound, set.start as usize))] {
+        rig.archive.shelf().objects.extend(harmed.map(|it| (name.clone(), it)));
+        assert!(rig.restart_on(rig.frail.image()).read(&blocks[1]).is_err());
+        let found = rig.restart_on(recover_with(&rig, &rig.archive, |_| true).unwrap());
+        found.assert_reads(&blocks[..20]);
+        recovered(&found).assert_reads(&blocks[..20]);
+    }
 }
