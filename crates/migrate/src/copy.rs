@@ -12,6 +12,9 @@ use crate::error::{Error, Result};
 use crate::old::Block;
 use crate::source::{BLOCKS_AT_ONCE, Source};
 
+/// Blocks share a commit up to this size. No segment moves to the archive during one, so it needs room beyond the limit.
+const COMMIT_BYTES: usize = 8 << 20;
+
 struct NewStore {
     store: Store,
     archiver: Option<Archiver>,
@@ -86,8 +89,13 @@ fn copy_chain(
     let (chain, copied) = (&source.chain, new.store.reader().root());
     let mut done = chain.partition_point(|&block| Some(block) <= copied);
     for path in chain[done..].chunks(BLOCKS_AT_ONCE) {
-        new.write(source.rooted(path)?.into_iter().flat_map(Block::into_writes))?;
-        new.write([Write::Start(path.to_vec())])?;
+        let blocks = source.rooted(path)?;
+        let largest = blocks.iter().map(Block::bytes).fold(1, usize::max);
+        let mut blocks = blocks.into_iter();
+        for part in path.chunks((COMMIT_BYTES / largest).max(1)) {
+            new.write(blocks.by_ref().take(part.len()).flat_map(Block::into_writes))?;
+            new.write([Write::Start(part.to_vec())])?;
+        }
         done += path.len();
         progress(done as u64, chain.len() as u64);
     }

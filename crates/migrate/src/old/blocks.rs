@@ -34,6 +34,10 @@ impl Block {
         Some(Self(BlockInfo { block, parent: first.parent(), len, signer: first.signer }, chain))
     }
 
+    pub fn bytes(&self) -> usize {
+        self.0.len as usize
+    }
+
     pub fn into_writes(self) -> impl Iterator<Item = Write> {
         let claim = Write::Block(self.0, self.1.iter().map(|set| set.header().id()).collect());
         self.1.into_iter().map(Write::Set).chain([claim])

@@ -158,7 +158,9 @@ impl Limit {
 
     /// Whether a write waits for the space of the last segment, which ends at this offset, if no other can move.
     pub(crate) fn must_seal(&self, offset: u64) -> bool {
-        self.is_starved && offset >= SEGMENT_BYTES[0]
+        let is_awaited = self.space == DiskSpace::Low && self.waiting_since.is_some();
+        (self.is_starved && offset >= SEGMENT_BYTES[0])
+            || (is_awaited && offset > self.segment_bytes() / 2)
     }
 
     pub(crate) fn note_seal(&mut self, segment: u32, bytes: u64) {
@@ -204,6 +206,18 @@ mod tests {
         for (sealed_bytes, is_admitted) in [(0, true), (24_000, false)] {
             limit.note_count(sealed_bytes, 7);
             assert_eq!(limit.admits(Instant::now(), 156_000, 132_000, true), is_admitted);
+        }
+    }
+
+    // Bug 1640.
+    #[test]
+    fn a_nearly_full_disk_seals_the_last_segment_if_a_bulk_write_waits_for_it() {
+        for offset in (0..200_000).step_by(4096) {
+            let mut limit = Limit { space: DiskSpace::Low, ..Limit::new(2_000_000) };
+            limit.note_count(0, 7);
+            let with_next_frame = offset + 2 * 4096;
+            let is_admitted = limit.admits(Instant::now(), with_next_frame, 100_000, true);
+            assert_ne!(is_admitted, limit.must_seal(offset), "at {offset}");
         }
     }
 
