@@ -3,7 +3,7 @@
 //! A [`Core`] reaches the world only through its [`Host`], and is told the time. So the packet
 //! thread and a test rig in virtual time run the very same code.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 
 use kestrel_protocol::{Event, Greeting, Job, NotReady, Parcel, Query, Time, WallOffset, Write};
@@ -24,6 +24,7 @@ use crate::client::votes::VoteReaders;
 use crate::client::waiters::Waiters;
 use crate::disk::history::LargestBlock;
 use crate::disk::reads::Reads;
+use crate::net::outbox::SendMark;
 use crate::net::resolver::Resolver;
 use crate::reply::Replier;
 use crate::serving::Serving;
@@ -35,6 +36,10 @@ pub(crate) trait Host {
     /// Queues packets. The protocol is passed for the sake of a [`Hook`](crate::Hook).
     fn send(&mut self, now: Time, protocol: &mut Layers, parcel: Parcel);
     fn greet(&mut self, now: Time, protocol: &mut Layers, to: SocketAddr, greeting: Greeting);
+    /// Sets a mark after the packets of this turn.
+    fn mark_sending(&self) -> SendMark {
+        SendMark::default()
+    }
     /// Sees each event before the clients do.
     fn observe(&mut self, now: Time, protocol: &mut Layers, event: &Event);
     /// Queues a write. `awaited` says that a byte stream is waiting for it.
@@ -76,6 +81,8 @@ pub(crate) struct Core<H> {
     /// Without a ledger: the calls that wait for each block that is being fetched, and what clients were last told.
     pub(super) fetches: BTreeMap<BlockRef, Vec<Replier<Block>>>,
     pub(super) told_readiness: Result<(), NotReady>,
+    /// Without a ledger: the own blocks whose last shreds are queued, in order, and since when.
+    pub(super) leaving: VecDeque<(BlockRef, SendMark, Time)>,
     pub(super) vote_readers: VoteReaders,
     pub(super) waiters: Waiters,
     log: EventLog,
@@ -110,6 +117,7 @@ impl<H: Host> Core<H> {
             block_readers: BlockReaders::new(memory_bytes),
             unsynced: UnsyncedSets::default(),
             fetches: BTreeMap::new(),
+            leaving: VecDeque::new(),
             told_readiness: Ok(()),
             vote_readers: VoteReaders::default(),
             log: EventLog::default(),

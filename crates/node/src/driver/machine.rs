@@ -15,7 +15,7 @@ use crate::net::link_watch::LinkWatch;
 use crate::net::listed_names::NameRetries;
 use crate::net::listener::Listener;
 use crate::net::moves_record::MovesRecord;
-use crate::net::outbox::{Datagrams, Outbox};
+use crate::net::outbox::{Datagrams, Outbox, SendMark};
 use crate::net::readers::Readers;
 use crate::net::resolver::Resolver;
 use crate::serving::Serving;
@@ -128,6 +128,10 @@ impl Host for Machine {
             panic!("only a ledger has upstreams")
         };
         resolver
+    }
+
+    fn mark_sending(&self) -> SendMark {
+        self.outbox.mark()
     }
 
     fn address(&self) -> SocketAddr {

@@ -94,10 +94,14 @@ impl Driver {
 
     /// Sleeps from the end of a turn, which `began` then and read so many `datagrams`, until the next.
     fn sleep(&mut self, mailbox: &Mailbox, began: Instant, datagrams: usize, period: Duration) {
-        let Core { protocol, now, host, .. } = &mut self.core;
+        let Core { protocol, now, host, leaving, .. } = &mut self.core;
         let mut timer = protocol.next_deadline() - *now;
         if timer < TIMER_GRAIN {
             timer = timer.max(self.by_timers.spend(*now, TIMER_GRAIN));
+        }
+        // A send thread cannot wake this one.
+        if let Some((_, mark, _)) = leaving.front() {
+            timer = if mark.is_passed() { Duration::ZERO } else { timer.min(TIMER_GRAIN) };
         }
         let nap = match datagrams {
             // Neither of these can wake the thread.

@@ -1,5 +1,7 @@
 //! What the packet thread does only if there is no ledger: it delivers, fetches and serves blocks from memory.
 
+use std::time::Duration;
+
 use kestrel_protocol::{Event, StandaloneEvent};
 use kestrel_shred::{BlockRef, Set};
 
@@ -7,6 +9,9 @@ use super::core::{Core, Host};
 use super::on_mail::answer;
 use crate::block::Block;
 use crate::reply::Replier;
+
+/// Shreds that a link has not taken for this long are as good as lost on it, so their block is called sent.
+const LONGEST_TIME_TO_LEAVE: Duration = Duration::from_secs(2);
 
 impl<H: Host> Core<H> {
     /// Acts on the transport's next event, and returns whether there was one.
@@ -27,8 +32,8 @@ impl<H: Host> Core<H> {
             StandaloneEvent::Sign(request) => self.sign(request),
             StandaloneEvent::FirstWave(wave) => self.handle_event(Event::FirstWave(wave)),
             StandaloneEvent::Sent(block) => {
-                self.waiters.end_block(block.slot, Ok(block));
-                self.handle_event(Event::Sent(block));
+                self.leaving.push_back((block, self.host.mark_sending(), self.now));
+                self.tell_of_sent_blocks();
             }
             StandaloneEvent::Failed(slot, why) => {
                 self.handle_event(Event::PublishFailed(slot, why))
@@ -38,8 +43,20 @@ impl<H: Host> Core<H> {
         true
     }
 
-    /// Ends the fetches that nobody waits for, and tells of a change in readiness.
+    /// A client may end the process as soon as it is told, and no disk has the block. So the socket must have every shred.
+    fn tell_of_sent_blocks(&mut self) {
+        while let Some(&(block, ref mark, since)) = self.leaving.front()
+            && (mark.is_passed() || self.now - since >= LONGEST_TIME_TO_LEAVE)
+        {
+            self.leaving.pop_front();
+            self.waiters.end_block(block.slot, Ok(block));
+            self.handle_event(Event::Sent(block));
+        }
+    }
+
+    /// Ends the fetches that nobody waits for, and tells of sent blocks and of a change in readiness.
     pub(super) fn settle_without_ledger(&mut self) {
+        self.tell_of_sent_blocks();
         let is_abandoned = |_: &BlockRef, waiting: &mut Vec<Replier<Block>>| {
             waiting.retain(|reply| !reply.is_closed());
             waiting.is_empty()

@@ -12,8 +12,8 @@ mod tests;
 mod threads;
 
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use kestrel_protocol::{Body, Greeting, ValidatorIndex};
@@ -46,6 +46,17 @@ enum Destination {
     Address(Ends),
 }
 
+/// A place among the queued datagrams. The default one has been passed.
+#[derive(Default)]
+pub(crate) struct SendMark(Weak<()>);
+
+impl SendMark {
+    /// Whether each datagram between the previous mark and this one has been sent, or counted as lost.
+    pub(crate) fn is_passed(&self) -> bool {
+        self.0.strong_count() == 0
+    }
+}
+
 /// The datagrams of the current turn, and the threads that help to send them.
 pub(crate) struct Outbox {
     /// Each validator's address, by validator index. The driver updates these when the epoch changes.
@@ -56,6 +67,7 @@ pub(crate) struct Outbox {
     piles: [OpenPile; RANKS],
     sender: Sender,
     threads: SendThreads,
+    next_mark: Arc<()>,
 }
 
 impl Outbox {
@@ -66,6 +78,7 @@ impl Outbox {
             piles: Default::default(),
             sender: Sender::new(socket),
             threads: SendThreads::new(max_threads),
+            next_mark: Arc::default(),
         }
     }
 
@@ -110,6 +123,11 @@ impl Outbox {
         self.piles[rank].push(peer, datagrams);
     }
 
+    /// Sets a mark after this turn's datagrams.
+    pub(crate) fn mark(&self) -> SendMark {
+        SendMark(Arc::downgrade(&self.next_mark))
+    }
+
     /// Sends the queued datagrams of each rank that takes no longer than `own_time`, and hands the others to
     /// the send threads. Returns whether any were handed over.
     pub(crate) fn flush(&mut self, own_time: Duration) -> bool {
@@ -129,13 +147,18 @@ impl Outbox {
             if unsent.is_empty() {
                 open.clear();
             } else {
-                let pile = Arc::new(open.take());
+                let mut pile = open.take();
+                pile._before_mark = Some(self.next_mark.clone());
+                let pile = Arc::new(pile);
                 self.threads.hand_over(&self.sender, rank, &pile, &mut unsent);
                 // Nothing is dropped that the socket will take.
                 self.sender.send(&pile, &mut unsent);
                 self.sender.give_up(&pile, unsent);
                 has_handed_over = true;
             }
+        }
+        if Arc::weak_count(&self.next_mark) > 0 {
+            self.next_mark = Arc::default();
         }
         has_handed_over
     }

@@ -78,6 +78,8 @@ pub(super) struct Pile {
     pub(super) addresses: Arc<[SocketAddr]>,
     /// Each has the place of the next one of its batch.
     entries: Vec<(Datagrams, Option<usize>)>,
+    /// Keeps the next mark from being passed while the send threads have this pile.
+    pub(super) _before_mark: Option<Arc<()>>,
 }
 
 impl Pile {

@@ -173,3 +173,24 @@ fn what_waits_for_a_send_thread_at_a_stop_is_sent() {
         assert_eq!(counters.packets.load(Relaxed), 1000);
     }
 }
+
+// Bug 1624.
+#[test]
+fn a_mark_is_passed_once_the_datagrams_before_it_have_left() {
+    let (peer, mut outbox) = (bind(), Outbox::new(Arc::new(bind()), 1));
+    outbox.addresses = [peer.address()].into();
+    outbox.threads.running.0.push(thread::spawn(|| ()));
+    let (to, shred) = (Destination::Member(ValidatorIndex(0)), Bytes::from(vec![0; 1400]));
+    let marks = [(OWN_TIME, false), (Duration::ZERO, false), (Duration::ZERO, true)].map(
+        |(own_time, is_bulk)| {
+            outbox.push_for(to, Datagrams::Raw(shred.clone()), is_bulk);
+            let mark = outbox.mark();
+            assert!(!mark.is_passed());
+            outbox.flush(own_time);
+            mark
+        },
+    );
+    assert_eq!(marks.each_ref().map(SendMark::is_passed), [true, false, false]);
+    outbox.threads.backlog().chunks[URGENT].clear();
+    assert_eq!(marks.each_ref().map(SendMark::is_passed), [true, true, false]);
+}
