@@ -19,6 +19,7 @@ use std::fmt::Debug;
 
 use arbitrary::{Arbitrary, Unstructured};
 
+pub use cast::Path;
 pub use files::{config, scenario};
 pub use following::{following, following_counters};
 pub use migration::migration;

@@ -59,7 +59,7 @@ static FOLDER: LazyLock<Image> = LazyLock::new(|| {
     let folder = Folder::default();
     let (mut store, _) = folder.open_store().unwrap();
     store.set_segment_bytes(8 * PAGE as u64);
-    let epoch = Write::Epoch(cast::epoch(Slot(500)..=Slot(599), cast::STAKES));
+    let epoch = Write::Epoch(cast::epoch(cast::Path::Trees, Slot(500)..=Slot(599), cast::STAKES));
     let blocks = BLOCKS.iter().flat_map(|block| block.writes.clone());
     let others = [root(), Write::Lead(Slot(4)), Write::Proof(PROOF.clone()), epoch];
     assert!(store.apply(&Vec::from_iter(blocks.chain(others))).iter().all(Result::is_ok));

@@ -44,6 +44,7 @@ mod the_corpus_still_reaches {
     use std::collections::HashSet;
     use std::mem::discriminant;
 
+    use kestrel_fuzz::Path;
     use kestrel_protocol::{Body, Cluster, Counter, Message, Packet, RelayMap, ValidatorFile};
 
     use super::inputs;
@@ -74,7 +75,9 @@ mod the_corpus_still_reaches {
 
     #[test]
     fn wishes_and_the_relaying_and_vetting_of_stripes() {
-        let runs = Vec::from_iter(inputs("stripes").map(|it| kestrel_fuzz::stripes_counters(&it)));
+        let runs = Vec::from_iter(
+            inputs("stripes").map(|it| kestrel_fuzz::stripes_counters(Path::Stripes, &it)),
+        );
         for counter in [
             Counter::WishesRefused,
             Counter::PacketShredParked,
@@ -88,6 +91,19 @@ mod the_corpus_still_reaches {
         }
     }
 
+    // Bug 756.
+    #[test]
+    fn the_vetting_of_direct_shreds_and_the_relaying_of_lanes() {
+        let one_hop = |it: Vec<u8>| kestrel_fuzz::protocol_counters(Path::OneHop, &it);
+        let lanes = |it: Vec<u8>| kestrel_fuzz::stripes_counters(Path::Lanes, &it);
+        for counter in [Counter::DirectShreds, Counter::SetsRechecked] {
+            assert!(inputs("protocol").map(one_hop).any(|run| run[counter] > 0), "{counter:?}");
+        }
+        for counter in [Counter::DirectShreds, Counter::RelayedShreds] {
+            assert!(inputs("stripes").map(lanes).any(|run| run[counter] > 0), "{counter:?}");
+        }
+    }
+
     #[test]
     fn a_validator_file_that_is_accepted() {
         let mut files = inputs("config").flat_map(|it| toml::from_slice::<ValidatorFile>(&it));
@@ -96,8 +112,9 @@ mod the_corpus_still_reaches {
 
     #[test]
     fn the_vetting_of_bare_shreds_the_later_waves_and_repair() {
-        let runs =
-            Vec::from_iter(inputs("protocol").map(|it| kestrel_fuzz::protocol_counters(&it)));
+        let runs = Vec::from_iter(
+            inputs("protocol").map(|it| kestrel_fuzz::protocol_counters(Path::Trees, &it)),
+        );
         for counter in [
             Counter::PacketShredParked,
             Counter::PacketShredNotFromParent,

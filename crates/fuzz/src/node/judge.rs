@@ -8,10 +8,10 @@ use kestrel_protocol::{
     BlockInfo, Body, Errand, Event, MAX_BLOCK_BYTES, MAX_DATAGRAM_BYTES, Message, Recovered,
     RelayMap, RelayMapId, Route, Time, Transmit, ValidatorIndex, Write,
 };
-use kestrel_shred::{BareShred, BlockRef, CodedSet, Header, SetId, SignedHeader, Slot};
+use kestrel_shred::{BareShred, BlockRef, CodedSet, Header, Lane, SetId, SignedHeader, Slot};
 use kestrel_store::Reader;
 
-use crate::cast::{CLUSTER, ID, KEYS, leader};
+use crate::cast::{CLUSTER, ID, KEYS, Path};
 use crate::pick;
 
 /// The least time between two statuses to one peer.
@@ -19,6 +19,7 @@ const STATUS_PERIOD: std::time::Duration = std::time::Duration::from_millis(25);
 
 #[derive(Default)]
 pub struct Judge {
+    pub path: Path,
     /// Every set that anyone has made, forgeries too, oldest first.
     pub sets: Vec<Rc<CodedSet>>,
     /// The headers that their slot's true leader signed.
@@ -27,7 +28,7 @@ pub struct Judge {
     covered: BTreeMap<SetId, SignedHeader>,
     /// The headers that a fetched id covers. These count only after `epochs_end`, where no leader is known (I2).
     fetched: BTreeMap<SetId, SignedHeader>,
-    /// The last slot of the node's epochs.
+    /// The last place of the node's epochs.
     pub epochs_end: Slot,
     /// The waves for which a leader has signed a map that has heads send twice to relays.
     sent_twice: BTreeSet<(Slot, RelayMapId)>,
@@ -51,14 +52,18 @@ struct ProcessState {
     relayed: BTreeMap<(Slot, u16, u8, RelayMapId, ValidatorIndex), usize>,
     statuses_sent: BTreeMap<ValidatorIndex, Time>,
     completed: BTreeMap<BlockRef, BlockInfo>,
-    root: Option<BlockRef>,
-}
-
-pub fn leads(slot: Slot) -> bool {
-    CLUSTER.leader(slot) == ValidatorIndex(0)
+    roots: BTreeMap<Lane, BlockRef>,
 }
 
 impl Judge {
+    pub fn new(path: Path) -> Self {
+        Self { path, ..Self::default() }
+    }
+
+    fn lane(&self, place: Slot) -> Lane {
+        self.path.lanes().lane_of(place)
+    }
+
     pub fn signed(&mut self, set: CodedSet, by_leader: bool) {
         if by_leader {
             self.genuine.insert(set.header().id(), *set.header());
@@ -86,9 +91,12 @@ impl Judge {
         pick(&blocks, back).copied()
     }
 
-    /// Picks a block as [`Self::block`] does, or genesis for a quarter of the values of `back`.
-    pub fn parent(&self, back: u8) -> Option<BlockRef> {
-        self.block(back).filter(|_| back < 192)
+    /// Picks a block as [`Self::block`] does, or genesis for a quarter of the values of `back`. For half of them,
+    /// the block is of the lane of `child`.
+    pub fn parent(&self, child: Slot, back: u8) -> Option<BlockRef> {
+        let blocks = self.sets.iter().filter_map(|set| set.header().block());
+        let blocks = blocks.filter(|it| back >= 128 || self.lane(it.slot) == self.lane(child));
+        pick(&Vec::from_iter(blocks), back).copied().filter(|_| back < 192)
     }
 
     /// The set `id` and its predecessors, continuing into earlier blocks.
@@ -129,10 +137,12 @@ impl Judge {
     }
 
     pub fn started(&mut self, recovered: &Recovered) {
-        assert_eq!(recovered.root(), self.rooted.last().copied(), "D2: the root was lost");
+        let by_lane = |block: &BlockRef| (self.lane(block.slot), *block);
+        let roots: BTreeMap<_, _> = self.rooted.iter().map(by_lane).collect();
+        let kept = BTreeMap::from_iter(recovered.roots.iter().map(by_lane));
+        assert_eq!(kept, roots, "D2: the root was lost");
         let completed = recovered.blocks.iter().map(|info| (info.block, *info)).collect();
-        self.process =
-            ProcessState { root: recovered.root(), completed, ..ProcessState::default() };
+        self.process = ProcessState { roots, completed, ..ProcessState::default() };
     }
 
     /// Checks a header that the node stores or sends.
@@ -146,8 +156,8 @@ impl Judge {
 
     /// The judge learns the headers of the node's own slots here.
     fn check_leader_signed(&mut self, header: &SignedHeader) {
-        if leads(header.slot) && !self.genuine.contains_key(&header.id()) {
-            assert!(header.verify_from(ID, &leader(header.slot).public()).is_ok(), "I2: a forgery");
+        if self.path.node_leads(header.slot) && !self.genuine.contains_key(&header.id()) {
+            assert!(header.verify_from(ID, &KEYS[0].public()).is_ok(), "I2: a forgery");
             assert!(self.requested.contains(header), "I2: a signature that nobody asked for");
             self.genuine.insert(header.id(), *header);
         }
@@ -156,7 +166,7 @@ impl Judge {
 
     pub fn asked_to_sign(&mut self, now: Time, header: Header) {
         assert!(self.led.contains(&header.slot), "L1: signed before it was recorded");
-        assert!(now >= CLUSTER.clock().start(header.slot), "L1: signed early");
+        assert!(now >= self.path.start(header.slot), "L1: signed early");
         let mut signed = self.requested.iter().chain(self.genuine.values().map(|it| &**it));
         let conflicts = signed.any(|other| other.conflict(&header).is_some());
         assert!(!conflicts, "L1: slot {} was signed twice", header.slot);
@@ -181,15 +191,15 @@ impl Judge {
             self.check_header(&header);
         }
         assert!(
-            leads(header.slot) || !matches!(route, Route::Head(_)),
+            self.path.node_leads(header.slot) || !matches!(route, Route::Head(_)),
             "only a leader names heads"
         );
         match route.wave(header.slot) {
-            Some((slot, _)) if leads(slot) => {
-                assert!(now >= CLUSTER.clock().start(slot), "L1: signed early");
+            Some((slot, _)) if self.path.node_leads(slot) => {
+                assert!(now >= self.path.start(slot), "L1: signed early");
             }
             Some((slot, map)) => {
-                assert!(is_within_rule(&header), "I2: relayed a set outside the rule");
+                assert!(is_within_rule(self.path, &header), "I2: relayed a set outside the rule");
                 let hop = (slot, header.number, index, map, *to);
                 let as_head = self
                     .copies_as_head
@@ -237,7 +247,7 @@ impl Judge {
                 // Until its epoch is known, a block that the client has named may have any size.
                 let is_named = self.is_vouched_for(set.header())
                     && CLUSTER.settings().coding.allows(set.header(), MAX_BLOCK_BYTES);
-                let is_allowed = is_named || is_within_rule(set.header());
+                let is_allowed = is_named || is_within_rule(self.path, set.header());
                 assert!(is_allowed, "I2: stored a set outside the rule");
                 if self.chain(set.header().id()).next().is_none() {
                     self.sets.push(coded.into());
@@ -272,12 +282,15 @@ impl Judge {
             }
             Event::Rooted(block) => {
                 assert!(self.rooted.contains(&block), "D2: rooted, and not on disk");
-                assert_eq!(self.process.completed[&block].parent, self.process.root, "D1: a jump");
-                self.process.root = Some(block);
+                let before = self.process.roots.insert(self.lane(block.slot), block);
+                assert_eq!(self.process.completed[&block].parent, before, "D1: a jump");
             }
             Event::Pruned(block) => {
                 assert!(!self.rooted.contains(&block), "D2: a rooted block was told as pruned");
-                assert!(self.process.root.is_some(), "D2: pruned with no root");
+                assert!(
+                    self.process.roots.contains_key(&self.lane(block.slot)),
+                    "D2: pruned with no root"
+                );
                 self.process.completed.remove(&block);
             }
             Event::Voided(block) => {
@@ -325,6 +338,7 @@ impl Judge {
     }
 }
 
-fn is_within_rule(header: &Header) -> bool {
+fn is_within_rule(path: Path, header: &Header) -> bool {
     CLUSTER.settings().coding.allows(header, CLUSTER.max_block_bytes(header.slot))
+        && path.lanes().allows_parent(header.slot, header.parent_slot)
 }

@@ -17,7 +17,7 @@ use kestrel_protocol::EpochSpec;
 use self::peers::{PeerAction, Peers};
 use self::rig::Rig;
 use self::stripes::StripeAction;
-use crate::cast::{self, CLUSTER, STAKES, STRIPED_CLUSTER};
+use crate::cast::{self, Path, STAKES};
 use crate::script;
 
 /// One step of an input. Most steps name a slot by its distance from the current slot, and a block
@@ -74,14 +74,15 @@ enum StripedStep {
     Peer(u8, StripeAction),
 }
 
-/// Plays the steps that `input` encodes.
+/// Plays the steps that `input` encodes, where every block is relayed and where blocks may go in one hop.
 pub fn protocol(input: &[u8]) {
-    protocol_counters(input);
+    protocol_counters(Path::Trees, input);
+    protocol_counters(Path::OneHop, input);
 }
 
-/// Plays `input` as [`protocol`] does. The counters of the node's last process show what it reached.
-pub fn protocol_counters(input: &[u8]) -> Counters {
-    let (mut rig, mut peers) = (Rig::new(&CLUSTER), Peers::default());
+/// Plays `input` as [`protocol`] does, on one path. The counters of the node's last process show what it reached.
+pub fn protocol_counters(path: Path, input: &[u8]) -> Counters {
+    let (mut rig, mut peers) = (Rig::new(path), Peers::default());
     for step in script::<Step>(input, 100) {
         play(step, &mut rig, &mut peers);
         rig.drain();
@@ -89,14 +90,15 @@ pub fn protocol_counters(input: &[u8]) -> Counters {
     rig.node.counters().clone()
 }
 
-/// Like [`protocol`], in a cluster that uses stripes.
+/// Like [`protocol`], in clusters that use stripes, with one lane and with two.
 pub fn stripes(input: &[u8]) {
-    stripes_counters(input);
+    stripes_counters(Path::Stripes, input);
+    stripes_counters(Path::Lanes, input);
 }
 
 /// Like [`protocol_counters`], for [`stripes()`].
-pub fn stripes_counters(input: &[u8]) -> Counters {
-    let (mut rig, mut peers) = (Rig::new(&STRIPED_CLUSTER), Peers::default());
+pub fn stripes_counters(path: Path, input: &[u8]) -> Counters {
+    let (mut rig, mut peers) = (Rig::new(path), Peers::default());
     for step in script::<StripedStep>(input, 100) {
         match step {
             StripedStep::Common(step) => play(step, &mut rig, &mut peers),
@@ -108,14 +110,14 @@ pub fn stripes_counters(input: &[u8]) -> Counters {
 }
 
 fn play(step: Step, rig: &mut Rig, peers: &mut Peers) {
-    let (now, node) = (rig.now, &mut rig.node);
-    let near = |offset| peers::slot_near(now, offset);
+    let (now, node, path) = (rig.now, &mut rig.node, rig.judge.path);
+    let near = |offset| path.near(now, offset);
     match step {
         Step::Peer(from, action) => peers.act(rig, from, action),
         Step::Grow(len) => grow(len, rig, peers),
         Step::Help => peers.help(rig),
         Step::Begin { slot, parent } => {
-            _ = node.begin_block(now, near(slot), rig.judge.parent(parent))
+            _ = node.begin_block(now, near(slot), rig.judge.parent(near(slot), parent))
         }
         Step::Append { slot, len, fill } => {
             _ = node.append_block(now, near(slot), vec![fill; usize::from(len % 8192)].into())
@@ -123,7 +125,11 @@ fn play(step: Step, rig: &mut Rig, peers: &mut Peers) {
         Step::Finish { slot } => _ = node.finish_block(now, near(slot)),
         Step::Abort { slot } => node.abort_block(near(slot)),
         Step::SetRoot(block) => {
-            let accepted = rig.judge.block(block).filter(|&it| node.set_root(now, it).is_ok());
+            let accepted = rig.judge.block(block).filter(|&root| {
+                let mut cut = node.cut();
+                cut[usize::from(path.lanes().lane_of(root.slot).0)] = Some(root);
+                node.set_cut(now, &cut).is_ok()
+            });
             accepted.into_iter().for_each(|root| rig.judge.named_root(root));
         }
         Step::Fetch(block) => {
@@ -135,9 +141,10 @@ fn play(step: Step, rig: &mut Rig, peers: &mut Peers) {
         Step::AddEpoch { slot, stakes } => {
             // This extends the last epoch, or adds the next, unless its end is too early.
             let known = node.cluster().epochs().last().unwrap().spec().clone();
+            let last_slot = path.lanes().slot_of(near(slot));
             let spec = match slot % 2 {
-                0 => EpochSpec { last_slot: near(slot), ..known },
-                _ => cast::epoch(known.last_slot.next()..=near(slot), stakes.map(u64::from)),
+                0 => EpochSpec { last_slot, ..known },
+                _ => cast::epoch(path, known.last_slot.next()..=last_slot, stakes.map(u64::from)),
             };
             _ = node.add_epoch(now, spec);
         }
@@ -154,16 +161,24 @@ fn play(step: Step, rig: &mut Rig, peers: &mut Peers) {
     }
 }
 
-/// Extends the chain by one valid block. Random steps alone would seldom build a chain.
+/// Extends each lane's chain by one valid block. Random steps alone would seldom build a chain.
 fn grow(len: u16, rig: &mut Rig, peers: &mut Peers) {
-    rig.run_until(CLUSTER.clock().start(CLUSTER.clock().next_after(rig.now)));
-    let (slot, parent, fill) = (0, 0, 0);
-    let steps = if judge::leads(peers::slot_near(rig.now, slot)) {
-        vec![Step::Begin { slot, parent }, Step::Append { slot, len, fill }, Step::Finish { slot }]
-    } else {
-        vec![Step::Peer(0, PeerAction::Sign { slot, parent, len, fill, send: true })]
-    };
-    for step in steps.into_iter().chain([Step::Wait(1)]) {
+    let path = rig.judge.path;
+    let clock = path.cluster().clock();
+    rig.run_until(clock.start(clock.next_after(rig.now)));
+    let (now, parent, fill) = (rig.now, 0, 0);
+    let steps = (0..path.lanes().count() as i8).flat_map(|slot| {
+        if path.node_leads(path.near(now, slot)) {
+            vec![
+                Step::Begin { slot, parent },
+                Step::Append { slot, len, fill },
+                Step::Finish { slot },
+            ]
+        } else {
+            vec![Step::Peer(0, PeerAction::Sign { slot, parent, len, fill, send: true })]
+        }
+    });
+    for step in steps.chain([Step::Wait(1)]) {
         play(step, rig, peers);
         rig.drain();
     }

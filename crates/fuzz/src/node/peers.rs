@@ -4,7 +4,7 @@
 use arbitrary::Arbitrary;
 use kestrel_protocol::{
     BlockStatus, Body, LANDMARKS, Message, Need, Nonce, Position, Probe, RateCode, RelayMap,
-    RelayMapId, Report, Request, Route, Shown, ShredBitmap, Status, Time, ValidatorIndex,
+    RelayMapId, Report, Request, Route, Shown, ShredBitmap, Status, ValidatorIndex,
 };
 use kestrel_shred::{BlockRef, CodedSet, Header, SecretKey, SetId, Slot};
 
@@ -12,7 +12,7 @@ use super::rig::Rig;
 use super::stripes::granted;
 use super::waves::{AnyMap, Burst, SignedMaps, relay_map_id, route_of_wave};
 use super::{bits, ms};
-use crate::cast::{self, CLUSTER, ID, KEYS, STAKES};
+use crate::cast::{self, ID, KEYS, STAKES};
 use crate::pick;
 
 #[derive(Arbitrary, Debug)]
@@ -121,20 +121,14 @@ pub struct Peers {
     maps: SignedMaps,
 }
 
-/// The slot that is `offset` slots, modulo 20, from the current one.
-pub fn slot_near(now: Time, offset: i8) -> Slot {
-    let running = CLUSTER.clock().slot_at(now).unwrap_or_default();
-    Slot(running.0.saturating_add_signed((offset % 20).into()))
-}
-
 /// Any member but the node.
 pub fn peer(number: u8) -> ValidatorIndex {
     ValidatorIndex(u32::from(number) % (STAKES.len() as u32 - 1) + 1)
 }
 
 /// The key with which the peers sign for `slot`, and whether that is the true leader's key.
-fn signer(slot: Slot) -> (&'static SecretKey, bool) {
-    let leader = CLUSTER.leader(slot).get();
+fn signer(rig: &Rig, slot: Slot) -> (&'static SecretKey, bool) {
+    let leader = rig.judge.path.cluster().leader(slot).get();
     (&KEYS[leader.max(1)], leader != 0)
 }
 
@@ -144,6 +138,12 @@ impl Peers {
         let bodies = match action {
             PeerAction::Sign { slot, parent, len, fill, send } => {
                 let shreds = sign(rig, slot, parent, &vec![fill; usize::from(len % 8192)]);
+                // A shred counts as direct only if its leader sends it.
+                let path = rig.judge.path;
+                let place = path.near(rig.now, slot);
+                if path.is_direct() && !path.node_leads(place) {
+                    from = path.cluster().leader(place);
+                }
                 if send { shreds } else { Vec::new() }
             }
             PeerAction::Mutation { set, mutation } => return mutation.apply(rig, set),
@@ -165,7 +165,7 @@ impl Peers {
                     13 => Route::LATER_WAVE,
                     14 => Route::Repair,
                     15 => Route::Evidence,
-                    wave => route_of_wave(wave),
+                    wave => route_of_wave(rig, wave),
                 };
                 let Some(set) = pick(&rig.judge.sets, set) else { return };
                 let total = set.header().shape.total();
@@ -174,10 +174,10 @@ impl Peers {
             }
             PeerAction::Burst(burst) => return burst.send(rig, &self.maps, from),
             PeerAction::RelayMap { slot, number, map } => {
-                self.sign_map(rig, slot_near(rig.now, slot), number, map.into())
+                self.sign_map(rig, rig.judge.path.near(rig.now, slot), number, map.into())
             }
             PeerAction::Status { slot, sets, shreds } => {
-                let slot = slot_near(rig.now, slot);
+                let slot = rig.judge.path.near(rig.now, slot);
                 let lacking = shreds.map_or(Need::EVERYTHING, |shreds| Need {
                     shreds,
                     held: Some(ShredBitmap([shreds; 32])),
@@ -210,7 +210,7 @@ impl Peers {
     }
 
     fn sign_map(&mut self, rig: &mut Rig, slot: Slot, number: u8, map: RelayMap) -> Vec<Body> {
-        let (id, (key, is_leader)) = (relay_map_id(number), signer(slot));
+        let (id, (key, is_leader)) = (relay_map_id(number), signer(rig, slot));
         let parts = map.sign(ID, key, slot, id);
         // The default map is never announced, so the node refuses one that is.
         if is_leader && id != RelayMapId::DEFAULT {
@@ -236,12 +236,12 @@ impl Peers {
 }
 
 fn sign(rig: &mut Rig, slot: i8, parent: u8, block: &[u8]) -> Vec<Body> {
-    let slot = slot_near(rig.now, slot);
-    let parent = rig.judge.parent(parent).filter(|parent| parent.slot < slot);
-    let (key, is_leader) = signer(slot);
+    let slot = rig.judge.path.near(rig.now, slot);
+    let parent = rig.judge.parent(slot, parent).filter(|parent| parent.slot < slot);
+    let (key, is_leader) = signer(rig, slot);
     let sets = cast::shred(key, slot, parent, block);
     let shreds = sets.iter().flat_map(CodedSet::shreds);
-    let bodies = shreds.map(|shred| Body::Shred(Route::Tree(relay_map_id(0)), shred.into()));
+    let bodies = shreds.map(|shred| Body::Shred(route_of_wave(rig, 0), shred.into()));
     let bodies = bodies.collect();
     sets.into_iter().for_each(|set| rig.judge.signed(set, is_leader));
     bodies
@@ -271,7 +271,7 @@ impl Mutation {
         // network.
         if Header::from_bytes(&header.to_bytes()) == Ok(header) {
             let impostor = matches!(self, Self::Signer).then(|| (&KEYS[3], false));
-            let (key, is_leader) = impostor.unwrap_or(signer(header.slot));
+            let (key, is_leader) = impostor.unwrap_or(signer(rig, header.slot));
             rig.judge.signed(CodedSet::sign(header, payloads, ID, key), is_leader);
         }
     }

@@ -12,7 +12,7 @@ use kestrel_store::Store;
 
 use super::judge::Judge;
 use super::ms;
-use crate::cast::{AUTHENTICATORS, CLUSTER, KEYS};
+use crate::cast::{AUTHENTICATORS, CLUSTER, KEYS, Path};
 use crate::folder::Folder;
 
 /// The most packets and actions that one input or one tick may cause.
@@ -43,7 +43,6 @@ pub struct Rig {
     pub folder: Folder,
     pub slow_disk: bool,
     pub heard: Vec<(ValidatorIndex, Message)>,
-    cluster: Arc<Cluster>,
     store: Store,
     writes: VecDeque<Write>,
     queries: Vec<Query>,
@@ -51,26 +50,26 @@ pub struct Rig {
 }
 
 impl Rig {
-    pub fn new(cluster: &Arc<Cluster>) -> Self {
-        Self::boot(
-            cluster.clone(),
-            CLUSTER.clock().genesis - ms(1),
-            Folder::default(),
-            Judge::default(),
-        )
+    pub fn new(path: Path) -> Self {
+        Self::boot(CLUSTER.clock().genesis - ms(1), Folder::default(), Judge::new(path))
     }
 
-    fn boot(cluster: Arc<Cluster>, now: Time, folder: Folder, mut judge: Judge) -> Self {
+    fn boot(now: Time, folder: Folder, mut judge: Judge) -> Self {
         let (store, recovered) = folder.open_store().unwrap();
         judge.started(&recovered);
         let identity = Identity::with_one_key(KEYS[0].clone(), 0);
-        let node =
-            Protocol::new(cluster.clone(), identity, recovered, Arc::new(CachedPairKeys), now);
+        let node = Protocol::new(
+            judge.path.cluster().clone(),
+            identity,
+            recovered,
+            Arc::new(CachedPairKeys),
+            now,
+        );
         let (heard, writes, queries, sign_requests) = Default::default();
         let mut node = node.unwrap();
         // This floor rules nothing out, so the disk's record alone must keep a slot from being signed twice.
         node.allow_signing_from(kestrel_shred::Slot(0));
-        node.set_last_root(now, node.root()).unwrap();
+        node.set_last_cut(now, &node.cut()).unwrap();
         Self {
             now,
             node,
@@ -78,7 +77,6 @@ impl Rig {
             folder,
             slow_disk: false,
             heard,
-            cluster,
             store,
             writes,
             queries,
@@ -92,12 +90,7 @@ impl Rig {
             self.folder = Folder::default();
             self.judge.lost_disk();
         }
-        *self = Self::boot(
-            self.cluster.clone(),
-            self.now,
-            self.folder.clone(),
-            std::mem::take(&mut self.judge),
-        );
+        *self = Self::boot(self.now, self.folder.clone(), std::mem::take(&mut self.judge));
     }
 
     pub fn deliver(&mut self, from: ValidatorIndex, body: Body) {
@@ -157,7 +150,8 @@ impl Rig {
 
     /// Carries out what the node asks for, until it asks for no more.
     pub fn drain(&mut self) {
-        self.judge.epochs_end = self.node.cluster().epochs().last().unwrap().spec().last_slot;
+        let last_slot = self.node.cluster().epochs().last().unwrap().spec().last_slot;
+        self.judge.epochs_end = self.judge.path.lanes().last_place(last_slot);
         let mut outputs = 0;
         loop {
             for block in self.store.reader().take_damaged() {

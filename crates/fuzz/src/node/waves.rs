@@ -54,9 +54,12 @@ pub fn relay_map_id(number: u8) -> RelayMapId {
     RelayMapId::new(number % RelayMapId::COUNT as u8).unwrap()
 }
 
-/// The route down the trees of [`relay_map_id`].
-pub fn route_of_wave(number: u8) -> Route {
-    Route::Tree(relay_map_id(number))
+/// The route down the trees of [`relay_map_id`]. Where blocks may go in one hop, that replaces the default map.
+pub fn route_of_wave(rig: &Rig, number: u8) -> Route {
+    match relay_map_id(number) {
+        RelayMapId::DEFAULT if rig.judge.path.is_direct() => Route::DIRECT,
+        id => Route::Tree(id),
+    }
 }
 
 /// Some shreds of one set, each from the node's parent in its tree, in one batch of datagrams.
@@ -88,8 +91,12 @@ enum Harm {
 impl Burst {
     pub fn send(&self, rig: &mut Rig, maps: &SignedMaps, actor: ValidatorIndex) {
         let Some(set) = pick(&rig.judge.sets, self.set) else { return };
-        let (header, route, cluster) = (set.header(), route_of_wave(self.map), rig.node.cluster());
-        let Some(wave @ (slot, id)) = route.wave(header.slot) else { return };
+        let (header, route, cluster) =
+            (set.header(), route_of_wave(rig, self.map), rig.node.cluster());
+        let Some(wave @ (slot, id)) = route.wave(header.slot) else {
+            let leader = cluster.leader(header.slot);
+            return self.send_by(rig, route, actor, |_| Some(leader));
+        };
         let signed = maps.get(&wave).filter(|map| map.members.len() == STAKES.len());
         let map = fixed_map(cluster, slot, id)
             .or(signed.cloned())
