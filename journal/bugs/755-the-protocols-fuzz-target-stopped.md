@@ -24,3 +24,5 @@ E2 allows such a proof, since no leader is known, but the judge went by who woul
 The input is kept as `evidence-of-a-slot-without-an-epoch`.
 
 The target then ran for 11 minutes without a failure, which was 14,821 inputs on a busy machine. The judge's change costs a node nothing.
+
+At `7af1a356` it ran for 10 minutes again, which was only 1,019 inputs on a saturated machine. [A later run](756-default-paths-get-little-hostile-testing.md) did not stop in 15.

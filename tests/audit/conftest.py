@@ -29,6 +29,9 @@ def pytest_collection_modifyitems(config, items):
 
 
 def pytest_generate_tests(metafunc):
+    if marker := metafunc.definition.get_closest_marker("paths"):
+        others = [pytest.param(path, marks=pytest.mark.long) for path in marker.args]
+        metafunc.parametrize("path", ["trees", *others])
     if "seed" in metafunc.fixturenames:
         metafunc.parametrize("seed", range(metafunc.config.getoption("--seeds")))
 
@@ -39,13 +42,21 @@ def benchmark(request):
 
 
 @pytest.fixture
-def make_cluster(request):
+def path():
+    """How blocks travel. See `Cluster`."""
+    return "trees"
+
+
+@pytest.fixture
+def make_cluster(request, path):
     """Makes the test's cluster. Its record and logs are left in target/audit/."""
     if not os.environ.get("AUDIT_NAMESPACE"):
         pytest.skip("needs a network namespace of its own: use tests/audit/run")
     clusters = request.node.stash[_CLUSTERS] = []
 
     def make(*arguments, kind=Cluster, **options):
+        if path != "trees":
+            options["path"] = path
         clusters.append(kind(*arguments, **options))
         return clusters[-1]
 

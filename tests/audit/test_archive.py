@@ -160,8 +160,18 @@ def test_a_damaged_or_lost_archive_is_mended_from_a_peer_that_has_none(make_clus
         wait_until_mended(objects)
 
 
-@pytest.mark.parametrize("schedule", ["clock", "consensus"])
-def test_a_node_catches_up_on_a_disk_smaller_than_the_chain(make_cluster, schedule):
+NEEDS_FREE_CORES = pytest.mark.long, pytest.mark.xfail(reason="bugs 725 and 757", strict=False)
+
+
+@pytest.mark.parametrize(
+    ("schedule", "in_a_minute"),
+    [
+        pytest.param("clock", False, id="clock"),
+        pytest.param("clock", True, id="clock_in_a_minute", marks=NEEDS_FREE_CORES),
+        pytest.param("consensus", True, id="consensus"),
+    ],
+)
+def test_a_node_catches_up_on_a_disk_smaller_than_the_chain(make_cluster, schedule, in_a_minute):
     block_bytes = 8_000_000 if schedule == "clock" and CORES >= 16 else BLOCK_BYTES
     leaders = [1, 2, 3] if schedule == "clock" else ()
     cluster = make_cluster([1000] * 4, leaders=leaders, schedule=schedule, limit=block_bytes)
@@ -178,7 +188,8 @@ def test_a_node_catches_up_on_a_disk_smaller_than_the_chain(make_cluster, schedu
 
     # First the chain goes on growing, and the node's disk is the only bound.
     with load:
-        load.wait_for_length(60) if schedule == "clock" else load.wait_for_progress(200)
+        wait = load.wait_for_progress if in_a_minute else load.wait_for_length
+        wait(60 if schedule == "clock" else 200)
         node.start("empty")
         if schedule == "consensus":
             load.attached.add(node)

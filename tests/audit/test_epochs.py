@@ -90,7 +90,10 @@ def test_no_validators_own_entry_has_an_epoch_refused_or_harms_another(make_clus
 
 
 @pytest.mark.parametrize("what", ["memory", "folder"])
-def test_an_epoch_at_every_height_grows_neither_memory_nor_the_folder(make_cluster, what):
+@pytest.mark.parametrize(
+    "when", ["settled", pytest.param("at_once", marks=pytest.mark.xfail(reason="bug 758", strict=False))]
+)
+def test_an_epoch_at_every_height_grows_neither_memory_nor_the_folder(make_cluster, what, when):
     """Each epoch has 500 more members without stake. The newcomer is given only the last."""
     cluster = make_cluster([1000] * 3, schedule="consensus", coding="32:32", last_slot=0)
     leader, peer, newcomer = cluster.nodes
@@ -120,12 +123,13 @@ def test_an_epoch_at_every_height_grows_neither_memory_nor_the_folder(make_clust
         memory = 1024 * int(re.search(r"RssAnon:\s*(\d+)", status)[1])
         return memory if what == "memory" else bytes_in(peer.data.rglob("*"))
 
-    first = 201 if what == "memory" else 101
+    first = 201 if (what, when) == ("memory", "settled") else 101
     advance(range(1, first))
     before = used()
     epoch = advance(range(first, first + 300))
     # The keys, stakes and addresses of 300 epochs alone take 7 MB.
     limit = before + (7e6 if what == "memory" else 1e6)
+    assert when == "settled" or used() < limit
     wait_for(lambda: used() < limit, f"its {what} to fall from {used()} bytes to under {limit}")
 
     newcomer.start("empty")

@@ -14,6 +14,7 @@ from harness.cluster import each
 from spec import shreds, wire
 from spec.trees import Trees
 
+pytestmark = pytest.mark.paths("one_hop", "lanes")
 SET = 32 * 1024
 BODY = [["first", 2 * SET], ["tail", 5000]]
 # Enough copies that 15% loss cannot take all.
@@ -26,7 +27,8 @@ def cluster(make_cluster):
 
 
 def another_parent(slot):
-    return made_up(slot - 1)
+    """It is in the same lane, of one or of two."""
+    return made_up(max(0, slot - 2))
 
 
 # For a completed block, each gives a set that conflicts with it.
@@ -286,11 +288,11 @@ def test_a_leader_that_crashes_mid_block_will_not_sign_the_slot_again_on_a_disk(
 def test_each_of_hundreds_of_proofs_spreads_from_one_node_through_loss(make_cluster, benchmark):
     """In a small cluster every push of a proof may be lost, but only one time in some hundreds."""
     cluster = make_cluster([1000] * 6, rogue=True, leaders=[5], slot_ms=50).start()
-    rogue, slot, proofs = cluster.rogue, 0, 1200 if benchmark else 100
+    rogue, slot, proofs = cluster.rogue, cluster.rules.stride - 1, 1200 if benchmark else 100
     cluster.network.lose(15)
     for turn in range(proofs):
         # Signing may take longer than a slot, and nodes take no set of a slot that is long over.
-        slot = max(slot + 1, cluster.rules.slot_at(time.time() + 0.5))
+        slot = max(slot + cluster.rules.stride, cluster.rules.slot_at(time.time() + 0.5))
         one, other = (rogue.sign(slot, None, [[seed, 2000]]).sets[0] for seed in "ab")
         sleep_until(cluster.rules.start_of(slot) - 0.5)
         rogue.send(turn % 5, one[:COPIES])

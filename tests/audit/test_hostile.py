@@ -20,6 +20,7 @@ from harness.ledger import Ledger
 from spec import maps, shreds, wire
 from spec.cluster import Rules
 
+pytestmark = pytest.mark.paths("one_hop", "lanes")
 SET = 32 * 1024
 BODY = [["body", 2 * SET + 5000]]
 
@@ -329,6 +330,7 @@ def test_one_header_under_many_signatures_is_one_version(make_cluster):
     cluster.root = version.block
 
 
+@pytest.mark.paths("one_hop")
 def test_a_map_that_the_leader_did_not_sign_is_not_taken(make_cluster):
     cluster = make_cluster([1000] * 4, rogue=True, leaders=[0, 3]).start()
     # The other leader must not announce a map of its own.

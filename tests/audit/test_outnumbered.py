@@ -2,6 +2,8 @@
 
 import itertools
 
+import pytest
+
 from harness import wait_for
 from harness.archive import Archive
 from harness.layout import written_bytes
@@ -9,6 +11,7 @@ from harness.steps import open_slot, publish
 from spec import shreds, wire
 from test_hostile import BODY, flat, spoil_parity
 
+pytestmark = pytest.mark.paths("one_hop")
 HOSTILE = dict(rogue=True, schedule="consensus", coding="32:32")
 
 
@@ -112,7 +115,10 @@ def test_twenty_versions_of_a_slot_take_the_disk_of_about_four(make_cluster):
     cluster.finalize(publish(cluster, 2, leader, size))
 
 
-def test_blocks_that_do_not_connect_stay_within_the_limit(make_cluster):
+@pytest.mark.parametrize(
+    "pace", ["paced", pytest.param("burst", marks=pytest.mark.xfail(reason="bug 758", strict=False))]
+)
+def test_blocks_that_do_not_connect_stay_within_the_limit(make_cluster, pace):
     """They build on a block that was never sent, and are twice as large as the limit together."""
     size, count = 100_000, 40
     cluster = make_cluster([1000] * 3, limit=size, **HOSTILE)
@@ -123,14 +129,16 @@ def test_blocks_that_do_not_connect_stay_within_the_limit(make_cluster):
     cluster.name_leader(1, rogue.index)
     parent, most = rogue.sign(1, None, [[1, 9]]).block, 0
     for slot in range(2, 2 + count):
-        wait_for(lambda: stored_bytes(node) <= limit - 3 * size, "the node to make room")
+        if pace == "paced":
+            wait_for(lambda: stored_bytes(node) <= limit - 3 * size, "the node to make room")
         open_slot(cluster, slot, rogue.index)
         version = rogue.sign(slot, parent, [[slot, size]])
         rogue.serve(version)
         rogue.send(node.index, flat(version.sets), wire.LATER_WAVE)
         rogue.wait_until_read(node)
         parent, most = version.block, max(most, stored_bytes(node))
-        wait_for(lambda: node.told("complete", slot) or node.told("missing", slot), "a verdict")
-        most = max(most, stored_bytes(node))
+        if pace == "paced" or slot == 1 + count:
+            wait_for(lambda: node.told("complete", slot) or node.told("missing", slot), "a verdict")
+            most = max(most, stored_bytes(node))
     assert size < most <= limit
     cluster.finalize(publish(cluster, slot + 1, leader, size))

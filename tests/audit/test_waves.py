@@ -50,7 +50,10 @@ def test_a_node_acknowledges_what_it_has_rebuilt_and_no_more(make_cluster):
 
 
 @pytest.mark.parametrize("acknowledged", [set(), {0, 2}, {0, 1, 2}], ids=["none", "some", "all"])
-def test_partners_push_only_the_sets_that_are_not_acknowledged(make_cluster, acknowledged):
+@pytest.mark.parametrize(
+    "block", ["any", pytest.param("first", marks=pytest.mark.xfail(reason="bug 758", strict=False))]
+)
+def test_partners_push_only_the_sets_that_are_not_acknowledged(make_cluster, acknowledged, block):
     """The audit has no stake, since a head that relays nothing would leave the others short."""
     cluster = make_cluster([1000] * 3 + [0], rogue=True, leaders=[0], coding="32:32").start()
     rogue, leader = cluster.rogue, cluster.nodes[0]
@@ -67,7 +70,10 @@ def test_partners_push_only_the_sets_that_are_not_acknowledged(make_cluster, ack
             time.sleep(0.05)
         return sets_heard(rogue, slot, kinds=[wire.PUSH])
 
-    wait_for(lambda: pushed() == lacking, "a block of which just the lacking sets are pushed")
+    if block == "first":
+        assert pushed() == lacking
+    else:
+        wait_for(lambda: pushed() == lacking, "a block of which just the lacking sets are pushed")
 
 
 def test_laps_bring_every_set_if_no_status_comes(make_cluster):

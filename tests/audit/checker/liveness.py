@@ -9,7 +9,8 @@ from checker.safety import violations as unsafe
 def _all_slots_are_accounted_for(history, settle, life):
     told = {e.slot for e in life if e.kind in ("complete", "missing", "invalid")}
     opened = [e.slot for e in life if e.op == "open" and e.code == "OK"]
-    slots = opened if history.rules.follows_consensus else range(settle.slot + 1)
+    begun = range(history.rules.stride - 1, settle.slot + 1, history.rules.stride)
+    slots = opened if history.rules.follows_consensus else begun
     start = slot_of(history.start_of(life))
     if silent := sorted({slot for slot in slots if slot >= start} - told):
         yield f"has said nothing of slots {silent}"

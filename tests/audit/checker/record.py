@@ -111,7 +111,7 @@ class History:
 
     def __init__(self, record):
         self.entries = list(record)
-        self.rules = Rules(self.entries[0].file)
+        self.rules = Rules(self.entries[0].file, self.entries[0].path == "lanes")
         self.nodes = self.entries[0].nodes
         self._by_op, self._by_node = defaultdict(list), defaultdict(list)
         for entry in self.entries:

@@ -49,15 +49,19 @@ class Cluster:
 
     A stake of None makes a node that the validator file does not list. The validators in
     `guarded` have a transport key, and leave their signing key to a `Signer`. The first epoch
-    ends at `last_slot`. A `rogue` is there to watch the relays, so its cluster relays every block.
+    ends at `last_slot`. A `rogue` is there to watch the relays, so its cluster relays every block,
+    unless `path` is "one_hop". If it is "lanes", all happens in the second of two, by stripes.
     """
 
     node_kind = Node
 
     def __init__(
         self, stakes, rogue=False, leaders=(), slot_ms=400, limit=8_000_000, link_mbit=0,
-        schedule="clock", guarded=(), last_slot=None, lanes=1, **protocol,
+        schedule="clock", guarded=(), last_slot=None, lanes=1, path="trees", **protocol,
     ):  # fmt: skip
+        self.path = path
+        if path == "lanes":
+            lanes, leaders = 2, [it for n in leaders for it in ((n + 1) % len(stakes), n)]
         self.folder = Path(tempfile.mkdtemp(prefix="kestrel-audit-"))
         self.base_port = next(_BASE_PORTS)
         self.reads_at_once = True
@@ -71,7 +75,7 @@ class Cluster:
             schedule=schedule,
             slot_ms=slot_ms,
             max_block_bytes=limit,
-            protocol={"direct": not rogue, **protocol},
+            protocol={"direct": not rogue or path == "one_hop", **protocol},
             validator=[
                 dict(
                     key=self.key(n).hex(), stake=stake, address=self.address(n), link_mbit=link_mbit
@@ -89,11 +93,13 @@ class Cluster:
         if leaders:
             self.file["leaders"] = [self.key(n).hex() for n in leaders]
         (self.folder / "validators.toml").write_text(_toml(self.file))
-        self.rules = Rules(self.file)
+        self.rules = Rules(self.file, path == "lanes")
         honest = range(len(stakes) - rogue)
         self.record = Record()
         honest_keys = [self.key(n).hex() for n in honest]
-        self.record.note("setup", file=self.file, nodes=list(honest), honest_keys=honest_keys)
+        self.record.note(
+            "setup", file=self.file, nodes=list(honest), honest_keys=honest_keys, path=path
+        )
         self.network = Network(self.base_port, len(stakes))
         self.nodes = [
             self.node_kind(self, n, self.transport_keys.get(n, self.keys[n])) for n in honest
@@ -163,8 +169,9 @@ class Cluster:
 
     def next_slot(self, leader, after=0.0):
         """The first slot of a validator's that starts more than `after` seconds from now."""
-        first = max(0, self.rules.slot_at(time.time() + after) + 1)
-        return next(slot for slot in itertools.count(first) if self.leader(slot) == leader.index)
+        last, stride = max(-1, self.rules.slot_at(time.time() + after)), self.rules.stride
+        slots = itertools.count(last + stride, stride)
+        return next(slot for slot in slots if self.leader(slot) == leader.index)
 
     def running(self):
         return [node for node in self.nodes if node.process]

@@ -80,7 +80,7 @@ class Ledger:
 
     def _run(self):
         cluster = self._cluster
-        slot = max(0, cluster.slot() + 2)
+        slot = max(cluster.rules.stride - 1, cluster.slot() + 2 * cluster.rules.stride)
         while self._running:
             sleep_until(cluster.rules.start_of(slot) - 0.05)
             chain = [b for b in self._chain(self._best()) if slot_of(b) < slot]
@@ -95,4 +95,4 @@ class Ledger:
             for node in cluster.running() if cluster.root else ():
                 if node not in self._rooting or self._rooting[node].done():
                     self._rooting[node] = self._calls.submit(node.set_root, cluster.root)
-            slot += 1
+            slot += cluster.rules.stride

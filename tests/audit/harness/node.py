@@ -19,6 +19,7 @@ from blake3 import blake3
 from checker.record import payload, slot_of
 from harness import KESTREL, PATIENCE, wait_for
 from harness.api import attempt, connect, describe, grpc, named, pb, ref
+from harness.lanes import InLastLane
 from harness.layout import stored_epochs
 
 CONFIG = """\
@@ -133,6 +134,8 @@ class Node:
     def _connect(self, disk):
         wait_for(self._listens, f"node {self.index} to start")
         self._channel, self.api = connect(f"unix:{self.folder}/api.sock")
+        if self.cluster.path == "lanes":
+            self.api = InLastLane(self.api, self.cluster.rules.lanes)
         self.life, self.disk = self.life + 1, self.disk + (disk != "kept")
 
     def _listens(self):

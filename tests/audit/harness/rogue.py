@@ -17,6 +17,11 @@ from spec.trees import Trees
 
 Heard = namedtuple("Heard", "sender kind body datagram")
 Version = namedtuple("Version", "block sets")
+# What takes the place of the default map's kinds, where blocks go by another path.
+_KINDS = {
+    "one_hop": {wire.TREE: wire.DIRECT, wire.BARE: wire.BARE_DIRECT},
+    "lanes": {wire.TREE: wire.TREE + maps.FIRST_WAVE},
+}
 
 
 class Rogue:
@@ -27,6 +32,7 @@ class Rogue:
         self.heard, self.served, self._flaws = [], {}, Counter()
         self.rank = self.rules.rank_of[cluster.key(index)]
         self.parts, self.report = set(), wire.Report([], None, ())
+        self._misshapen = []
         self._nonces = itertools.count()
         # What it has asked, by node and nonce; and the two nonces of what it has asked again (T4).
         self._asked, self._second_nonces, self._first_nonces = {}, {}, {}
@@ -46,7 +52,10 @@ class Rogue:
         self._listener.join()
         self._socket.close()
         self.outlet.close()
-        self._flaws += overheard.flaws(self.rules, self.cluster.record, self.heard, self.parts)
+        # No recipe gives the payloads of its invalid blocks, so exact copies of those are set aside.
+        own = {shred.bare for shred in itertools.chain(*self._misshapen)}
+        others = [it for it in self.heard if it.kind not in wire.ALL_BARE or it.body not in own]
+        self._flaws += overheard.flaws(self.rules, self.cluster.record, others, self.parts)
         headers = {bytes(heard.body.header).hex() for heard in self.shreds_heard(wire.WHOLE)}
         self.cluster.record.note("overheard", headers=sorted(headers))
         for flaw, count in self._flaws.items():
@@ -155,6 +164,7 @@ class Rogue:
         self.outlet.sendto(datagram, ("127.0.0.1", self.cluster.base_port + to))
 
     def send(self, to, bodies, kind=wire.TREE):
+        kind = _KINDS.get(self.cluster.path, {}).get(kind, kind)
         for body in bodies:
             self.raw(to, self.links[to].seal(kind, body))
 
@@ -183,6 +193,7 @@ class Rogue:
     def sign(self, slot, parent, recipe, spoil=None, valid=True, usurped=False):
         sets = shreds.cut(self.rules, self.key, slot, unname(parent), payload(recipe), spoil)
         block = name(slot, sets[-1][0].header.id)
+        self._misshapen += [] if valid else sets
         made = dict(block=block, parent=parent, recipe=recipe, valid=valid)
         self.cluster.record.note("signed", usurped=usurped, **made)
         return Version(block, sets)
@@ -195,11 +206,17 @@ class Rogue:
         sleep_until(self.rules.start_of(slot) - 1.2)
 
     def broadcast(self, sets):
-        """Sends shreds of one slot down their trees, as an honest leader would without a map."""
+        """Sends one slot's shreds by the cluster's path, as an honest leader would without a map."""
         trees = Trees(self.rules, sets[0][0].header.slot)
         self.wait_live(sets[0][0].header.slot)
         for shred in itertools.chain(*sets):
-            self.send(self.head_of(trees, shred), [shred])
+            if self.cluster.path == "lanes":
+                self.send(shred.index % self.index, [shred], wire.TO_HEAD[0])
+            elif self.cluster.path == "one_hop":
+                for node in range(self.index):
+                    self.send(node, [shred])
+            else:
+                self.send(self.head_of(trees, shred), [shred])
 
     def serve(self, version):
         self.served |= {shreds[0].header.id: shreds for shreds in version.sets}
@@ -209,7 +226,7 @@ class Rogue:
         version = self.sign(self.next_slot(), parent, recipe)
         self.serve(version)
         self.broadcast(version.sets)
-        over = self.rules.start_of(slot_of(version.block) + 3)
+        over = self.rules.start_of(slot_of(version.block) + 3 * self.rules.stride)
 
         def everywhere():
             lacking = [

@@ -33,12 +33,17 @@ class Member:
 
 
 class Rules:
-    """What a validator file, given as a dictionary, fixes. `members` is in order of rank."""
+    """What a validator file, given as a dictionary, fixes. `members` is in order of rank.
 
-    def __init__(self, file):
+    With `in_last_lane`, each "slot" is a place in that lane, and the next is `stride` further on.
+    """
+
+    def __init__(self, file, in_last_lane=False):
         self.id = bytes.fromhex(file["cluster"])
         self.genesis_ms = file["genesis_unix_ms"]
         self.slot_ms = file["slot_ms"]
+        self.lanes = file.get("lanes", 1)
+        self.stride = self.lanes if in_last_lane else 1
         self.max_block_bytes = file["max_block_bytes"]
         self.protocol = PROTOCOL_DEFAULTS | file.get("protocol", {})
         self.coding = tuple(map(int, self.protocol["coding"].split(":")))
@@ -62,7 +67,7 @@ class Rules:
         protocol, (data, recovery) = self.protocol, self.coding
         values = struct.pack(
             "<10Q",
-            self.follows_consensus,
+            self.follows_consensus | protocol.get("stripes", self.lanes > 1) << 1,
             0 if self.follows_consensus else self.genesis_ms,
             self.slot_ms,
             self.max_block_bytes,
@@ -73,6 +78,8 @@ class Rules:
             protocol["link_cap_percent"],
             protocol["sets_per_tree"],
         )
+        if self.lanes > 1:
+            values += struct.pack("<2Q", self.lanes, 1)
         return kdf("kestrel turbine v4 settings digest", values)[:8]
 
     def epoch_digest(self):
@@ -137,7 +144,7 @@ class Rules:
 
     def start_of(self, slot):
         """When the slot starts, in seconds since the Unix epoch."""
-        return (self.genesis_ms + slot * self.slot_ms) / 1000
+        return (self.genesis_ms + slot // self.stride * self.slot_ms) / 1000
 
     def slot_at(self, seconds):
-        return int((seconds * 1000 - self.genesis_ms) // self.slot_ms)
+        return (int((seconds * 1000 - self.genesis_ms) // self.slot_ms) + 1) * self.stride - 1
