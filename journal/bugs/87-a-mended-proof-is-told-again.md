@@ -15,8 +15,11 @@ replay had to leave out, and gives only those, as replayed, when they are mended
 
 ## Tests
 
-`a_subscriber_that_has_had_a_proof_is_not_told_again_when_it_is_mended`, in the node's `faults.rs`. It used to wait until a subscriber without a replay was told the mended proof, which is
-the same bug. It now waits for a subscriber whose replay met the damage, and demands that none of the three is told after that. The explorer now refuses any proof that a node tells twice.
+`a_mended_proof_is_told_only_to_a_subscriber_whose_replay_lacked_it`, in the node's `faults.rs`. The explorer also refuses any proof that a node tells twice.
+
+The test before it damaged a proof that a subscriber had read. The index's cache hides such damage, so nothing was mended, and it passed 20 runs of 20 with the fix undone.
+With the scrub on, a fresh reader still could not read the proof after a minute. That was not traced.
+So the test now damages the proof before the start, and checks a subscriber without a replay. It fails with the fix undone.
 
 ## Cost
 

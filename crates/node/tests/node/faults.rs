@@ -294,22 +294,24 @@ fn a_list_of_proofs_does_not_leave_a_damaged_one_out_in_silence() {
 
 // Bug 87.
 #[test]
-fn a_subscriber_that_has_had_a_proof_is_not_told_again_when_it_is_mended() {
+fn a_mended_proof_is_told_only_to_a_subscriber_whose_replay_lacked_it() {
     let rig = Rig::new(2);
     let [one, other] = [b"a", b"b"].map(|it| signed(&rig, Slot(0), None, it).shred(0).into());
     let proof = EquivocationProof::new(one, other).unwrap();
     (0..2).for_each(|node| store_proof(&rig, node, &proof));
-    let (_peer, node, event) = (rig.start(0), rig.start(1), Event::Equivocation(proof));
+    damage_proof(&rig.config(1).data_dir);
+    let (node, event) = (rig.start(1), Event::Equivocation(proof));
     run(async {
-        let mut early = node.subscribe(Some(Slot(0))).await?;
-        until(&mut early, &event).await?;
+        // The node knows of the damage, and has no peer to mend it yet.
+        assert!(node.proofs(Slot(0), 1).await.is_err());
         let mut live = node.subscribe(None).await?;
-        damage_proof(&rig.config(1).data_dir);
-        // This replay is the first to read the page, and so gets the proof only once it is mended.
-        let mut late = node.subscribe(Some(Slot(0))).await?;
-        until(&mut late, &event).await?;
+        let mut owed = node.subscribe(Some(Slot(0))).await?;
+        // The replay leaves the proof out, and goes on to that of slot 1.
+        while !matches!(owed.next().await?.event, Event::Equivocation(_)) {}
+        let _peer = rig.start(0);
+        until(&mut owed, &event).await?;
         node.shutdown().await;
-        for events in [&mut early, &mut live, &mut late] {
+        for events in [&mut live, &mut owed] {
             assert_eq!(
                 until(events, &event).await,
                 Err(Error::Stopped),
