@@ -9,3 +9,5 @@
 - An older cut arrives after a newer one.
 
 Which of them happened, if any, is not known.
+
+It has no test. The run's summary does not name the tips, and each of these refusals is right, so a test that forced one would show no bug. No run was made to look for it.

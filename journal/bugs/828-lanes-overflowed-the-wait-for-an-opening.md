@@ -11,3 +11,6 @@ For 100 ms after an opening, each leader's first wave may now take half of a hea
 
 **Cost.** With lanes, a member can make a node hold about 128 MB there. Several leaders together can draw three times the burst from a head.
 Leaders still take an unopened head's silence for loss, and send needless laps.
+
+**On a busy machine** the script fails for lack of processor time. At a load of 40 on 23 cores, none of 1,512 completions was late. At 120, 13 of 1,464 were, and the nodes' sockets dropped 197,000 packets.
+With no delay of the openings, at the same time, 28 of 1,536 were late, with 86,000 drops. The late openings cost 139,000 shreds in laps, against 48,000.

@@ -154,6 +154,37 @@ fn a_cut_is_one_write_and_prunes_only_the_losers_of_each_lane() {
     assert!(!node.disk.holds(loser.unwrap()) && node.disk.blocks.len() == 6);
 }
 
+// Bug 1740.
+#[test]
+#[should_panic(expected = "split:")]
+fn a_cut_is_one_write_although_the_start_before_it_met_a_full_disk() {
+    let mut net = Net::new(three_lanes(4));
+    net.nodes[3].linked = false;
+    let start = grow(&mut net, [None; 3], 0..6);
+    net.nodes[3].stalled = Some(Vec::new());
+    net.with(3, |it, now| it.start_from_cut(now, &start)).unwrap();
+    net.nodes[3].linked = true;
+    let mut has_failed = false;
+    for _ in 0..100 {
+        net.run(50);
+        for write in net.nodes[3].stalled.replace(Vec::new()).unwrap() {
+            let fails = matches!(write, Write::Start(_)) && !has_failed;
+            has_failed |= fails;
+            let result =
+                if fails { Err(WriteFailed::Full) } else { net.nodes[3].disk.apply(write.clone()) };
+            net.with(3, |it, now| it.handle_write_result(now, write, result));
+        }
+    }
+    net.unstall(3);
+    assert!(has_failed && net.nodes[3].disk.cut() == start);
+    let tips = grow(&mut net, start, 60..66);
+    net.run(800);
+    net.nodes[3].stalled = Some(Vec::new());
+    assert_eq!(set_cut(&mut net, 3, &tips), Ok(RootStatus::Writing));
+    let writes = net.nodes[3].stalled.take().unwrap();
+    assert!(matches!(&writes[..], [Write::Root(path)] if path.len() == 6), "split: {writes:?}");
+}
+
 #[test]
 fn a_cut_with_any_wrong_tip_changes_nothing() {
     let mut net = Net::new(three_lanes(4));

@@ -61,7 +61,7 @@ fn a_streamed_block_travels_in_runs_and_ends_no_later_for_that() {
     }
 }
 
-// Bug 751.
+// Bug 1741.
 #[test]
 #[should_panic(expected = "mean runs of")]
 fn the_runs_of_a_streamed_block_are_a_fifth_longer_than_by_chance() {

@@ -169,3 +169,20 @@ fn a_node_whose_named_root_came_late_is_current_as_soon_as_it_is_ready() {
     let report = check(&kestrel_sim::run(scenario, &Options::default(), |_, _| {}).unwrap().record);
     assert!(report.passed(), "{report}");
 }
+
+// Bug 749.
+#[test]
+#[should_panic(expected = "a block was late")]
+fn the_first_blocks_are_on_time_on_machines_that_limit_their_packets() {
+    let file = include_str!("../../../../../scenarios/packet-limit.toml");
+    let mut scenario = Scenario::parse(file).unwrap();
+    // The second crash comes after these slots.
+    scenario.faults.pop();
+    let scenario = scenario.set("slots=6").unwrap().set("settle_s=3").unwrap();
+    for seed in scenario.seed..scenario.seed + 10 {
+        let scenario = Scenario { seed, ..scenario.clone() };
+        let run = kestrel_sim::run(scenario, &Options::default(), |_, _| {});
+        let report = check(&run.unwrap().record);
+        assert!(report.worst_block_on_time >= 0.99, "a block was late:\n{report}");
+    }
+}
