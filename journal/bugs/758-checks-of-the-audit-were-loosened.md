@@ -12,4 +12,4 @@
 | `partners_push_only`, `first` | 9 of 9, in all three forms | Nodes push blindly if the audit itself is kept from answering. |
 | `smaller_than_the_chain`, `clock_in_a_minute` (with `--long`) | 0 of 8 | Of the first seven, two failed in the set-up. Five failed in catching up, where the looser form has the same waits ([bug 757](757-some-tests-fail-by-chance.md)). |
 
-- **Still open:** CI does not fail if a first form does. The first three were not run on a quiet machine.
+- **Still open:** CI does not fail if a first form does. All four passed one more run, at a load of about 40. None was run on a quiet machine.
