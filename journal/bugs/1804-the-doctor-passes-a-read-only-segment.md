@@ -1,0 +1,8 @@
+# Bug 1804: the doctor passes a read-only segment (open)
+
+- **Found by** an independent test of the fix of bug 1566, on real processes.
+- **Seen:** The last segment had the mode 400. `kestrel doctor` passed, and the node started, but had a disk fault and signed nothing.
+  The doctor also passed `index` or `segments` with the mode 500, after which the folder grew past its limit.
+- **Cause:** `Reader::check_access` opens the segments only to read them, and makes no file in either directory.
+- **Fix:** None yet.
+- **Test:** `just bugs -k 1804` is expected to fail.
