@@ -5,7 +5,7 @@
 **Fix.** The excuses for 710 and 720 went with those bugs, and seeds with bit 34 have a lane that lags.
 
 - A gap in a subscriber's roots must now come with an error, which took the fix of bug 1112.
-- A held cut must be saved at once, unless the disk has been full in that process. Failing disks seem full, except in the seeds with bit 34.
+- A held cut must be saved at once, unless a full disk is being freed. Failing disks seem full, except in the seeds with bit 34.
 - A recovery may call incomplete only a segment that was ruined or lost, one beyond a lost end, or a moved one if the archive was tampered with.
 
 **Tests.** `they_do_so_when_a_lane_lags` and `only_a_cut_that_was_not_held_may_be_saved_in_parts`. **Cost.** None.
@@ -18,5 +18,6 @@ and a fork that had been taken from the archive became unreadable. Two runs star
 - It took the undoing of a failed write for the removal of a block.
 - It forgot which segments a replaced disk had lost.
 
-**Still open.** Once a disk has been full, no cut of that process is checked, although the guide excuses cuts only while the disk is being freed. The excuse could end when all named cuts are saved,
-but that needs a new search. By reading, a start that failed on a full disk still shortens the next root. `a_full_disk_excuses_no_cut_once_the_node_has_caught_up` is expected to fail.
+**The last excuse.** Once a disk had been full, no cut of that process was checked. The excuse now ends when the held cuts and the latest accepted one are saved, and
+`a_full_disk_excuses_no_cut_once_the_node_has_caught_up` is no longer marked. The seeds of the explorer's tests pass under that rule. No fresh seeds were searched.
+That a failed start shortened the next root was [bug 1740](1740-a-failed-start-split-the-next-cut.md).

@@ -248,7 +248,7 @@ impl World {
         let turn = process.node.turn(now, WallOffset(0), &datagrams);
         process.note_turn(now);
         let saved = process.node.protocol().cut();
-        if machine.disk.machine().was_full {
+        if std::mem::take(&mut machine.disk.machine().was_full) {
             self.nodes[node].engine.borrow_mut().cuts.note_full_disk();
         }
         self.judge(node, self.nodes[node].engine.borrow_mut().cuts.check(&saved));

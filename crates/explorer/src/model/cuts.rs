@@ -15,7 +15,7 @@ pub struct Cuts {
     /// Each with whether it must be saved at once.
     named: Vec<(Cut, bool)>,
     saved: Cut,
-    was_disk_full: bool,
+    is_freeing_disk: bool,
     /// The latest that the node has accepted.
     pub accepted: Cut,
 }
@@ -29,18 +29,20 @@ impl Cuts {
         self.named.push((cut.into(), is_at_once));
     }
 
-    /// A full disk frees itself by short steps of the root.
+    /// A full disk frees itself by short steps of the root, until the cuts that wait are saved.
     pub fn note_full_disk(&mut self) {
-        self.was_disk_full = true;
+        self.is_freeing_disk = true;
     }
 
     /// Checks the roots that the node has now.
     pub fn check(&mut self, saved: &[Option<BlockRef>]) -> Checked {
-        if self.was_disk_full {
-            return Ok(());
-        }
         let before = std::mem::replace(&mut self.saved, saved.into());
         let is_saved = |cut: &Cut| cut.iter().zip(saved).all(|(tip, root)| tip <= root);
+        if self.is_freeing_disk {
+            let held = self.named.iter().filter(|it| it.1).map(|it| &it.0);
+            self.is_freeing_disk = !held.chain([&self.accepted]).all(is_saved);
+            return Ok(());
+        }
         for lane in (0..before.len()).filter(|&it| saved[it] > before[it]) {
             let causes = Vec::from_iter(self.named.iter().filter(|it| it.0[lane] >= saved[lane]));
             let is_whole = causes.iter().any(|(cut, is_at_once)| !is_at_once || is_saved(cut));
@@ -58,7 +60,6 @@ mod tests {
 
     // Bug 754.
     #[test]
-    #[should_panic(expected = "the full disk still excuses it")]
     fn a_full_disk_excuses_no_cut_once_the_node_has_caught_up() {
         let [first, second] =
             [[2, 3], [4, 5]].map(|cut| cut.map(|slot| Some(BlockRef::made_up(Slot(slot), 0))));

@@ -156,7 +156,6 @@ fn a_cut_is_one_write_and_prunes_only_the_losers_of_each_lane() {
 
 // Bug 1740.
 #[test]
-#[should_panic(expected = "split:")]
 fn a_cut_is_one_write_although_the_start_before_it_met_a_full_disk() {
     let mut net = Net::new(three_lanes(4));
     net.nodes[3].linked = false;

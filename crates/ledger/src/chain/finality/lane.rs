@@ -203,6 +203,8 @@ impl LaneFinality {
     /// The awaited start, if it is held. It counts as being written.
     pub(super) fn begin_start(&mut self, forks: &LaneForks) -> Option<BlockRef> {
         self.writing = forks.awaited_start().filter(|&start| forks.holds(start));
+        // If an earlier try found the disk full, that says nothing about the roots after the start.
+        self.longest_path.take_if(|_| self.writing.is_some());
         self.writing
     }
 
