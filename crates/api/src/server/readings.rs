@@ -7,16 +7,18 @@ use std::collections::BTreeMap;
 use std::mem::take;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
+use std::vec::IntoIter;
 
 use bytes::Bytes;
-use futures_util::stream::{self, Stream, StreamExt, TryStreamExt};
-use kestrel_node::{BlockReader, Error};
+use futures_util::stream::{self, BoxStream, Stream, StreamExt, TryStreamExt};
+use kestrel_node::{BlockReader, Delivery, Error, Node};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{Instant, sleep_until};
 use tonic::{Extensions, Status};
 
 use super::admission::connection_of;
 use super::connections::{ConnectionId, Held};
+use super::events::block_parts;
 use crate::proto::{BlockPart, GetBlockResponse};
 
 /// The places that a listener's connections share. Further calls wait for one.
@@ -27,6 +29,9 @@ const STALLED_AFTER: Duration = Duration::from_secs(5);
 
 /// How many calls may read ahead. Each then holds 2 MiB more, so the others read a set at a time.
 const MAX_READING_AHEAD: usize = 8;
+
+/// How many bytes of whole blocks the calls of `FetchBlock` may hold.
+const MAX_WHOLE_BYTES: usize = 64 << 20;
 
 /// Places for calls, and when a call on one of them last gave a message.
 struct Places {
@@ -57,6 +62,8 @@ pub(super) struct Readings {
     /// The place of each connection that has a reading.
     own: Mutex<BTreeMap<ConnectionId, Arc<Places>>>,
     ahead: Arc<Semaphore>,
+    whole_bytes: Arc<Semaphore>,
+    reading_headers: Semaphore,
 }
 
 /// One call's leave to read. Clones share it.
@@ -72,6 +79,8 @@ impl Default for Readings {
             shared: Places::new(SHARED_PLACES),
             own: Mutex::default(),
             ahead: Arc::new(Semaphore::new(MAX_READING_AHEAD)),
+            whole_bytes: Arc::new(Semaphore::new(MAX_WHOLE_BYTES)),
+            reading_headers: Semaphore::new(MAX_READING_AHEAD),
         }
     }
 }
@@ -88,13 +97,38 @@ impl Readings {
             place = own.take() => place,
             place = self.shared.take() => place,
             () = self.stalled(&own) => return Err(Status::resource_exhausted(format!(
-                "{SHARED_PLACES} calls of FetchBlock, GetBlock or GetBlocks have been left unread, or wait for the \
-                 archive; read or cancel them"
+                "{SHARED_PLACES} calls of GetBlock or GetBlocks have been left unread, or wait for the archive; \
+                 read or cancel them"
             ))),
         };
         let reading = Reading { place: Some(place.into()), ahead: self.ahead.clone() };
         reading.note_move();
         Ok(reading)
+    }
+
+    /// The answer to `FetchBlock`, whose first part has every set's header. A block that there is no room to hold is
+    /// read twice. The call takes no place, since a client may read its answers in another order than the blocks come.
+    pub(super) async fn parts(
+        &self,
+        node: &Node,
+        reader: BlockReader,
+    ) -> Result<BoxStream<'static, Result<BlockPart, Error>>, Error> {
+        let (info, lane) = (reader.info(), reader.lane().0.into());
+        if let Ok(room) = self.whole_bytes.clone().try_acquire_many_owned(info.len) {
+            let parts = block_parts(Delivery::Block(reader.into_block().await?));
+            let rest = (parts.into_iter(), room);
+            let next = async |(mut parts, room): (IntoIter<_>, _)| {
+                Some((Ok(parts.next()?), (parts, room)))
+            };
+            return Ok(stream::unfold(rest, next).boxed());
+        }
+        drop(reader);
+        let _turn = self.reading_headers.acquire().await;
+        let headers = node.block_by_id(info.block.id).await?.into_headers().await?.into();
+        let mut first = BlockPart { info: Some(info.into()), headers, lane, ..Default::default() };
+        let reading = Reading { place: None, ahead: self.ahead.clone() };
+        let data = reading.data(node.block_by_id(info.block.id).await?);
+        Ok(data.map_ok(move |(data, last)| BlockPart { data, last, ..take(&mut first) }).boxed())
     }
 
     fn place_of(&self, connection: ConnectionId) -> Arc<Places> {
@@ -115,7 +149,7 @@ impl Readings {
 }
 
 impl Reading {
-    pub(super) fn note_move(&self) {
+    fn note_move(&self) {
         self.place.iter().for_each(|it| _ = it.among.moved_at.send_replace(Instant::now()));
     }
 
@@ -129,17 +163,6 @@ impl Reading {
         let first = GetBlockResponse { info: Some(info), rooted, lane, ..Default::default() };
         let message = |(data, _)| GetBlockResponse { data, ..Default::default() };
         stream::iter([Ok(first)]).chain(self.data(reader).map_ok(message))
-    }
-
-    /// The parts that give a stored block with its `headers`.
-    pub(super) fn parts(
-        self,
-        reader: BlockReader,
-        headers: Vec<u8>,
-    ) -> impl Stream<Item = Result<BlockPart, Error>> {
-        let (info, lane) = (Some(reader.info().into()), reader.lane().0.into());
-        let mut first = BlockPart { info, headers: headers.into(), lane, ..Default::default() };
-        self.data(reader).map_ok(move |(data, last)| BlockPart { data, last, ..take(&mut first) })
     }
 
     /// Each set's bytes, and whether it is the last.

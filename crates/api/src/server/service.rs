@@ -222,19 +222,14 @@ impl Turbine for Service {
         &self,
         request: Request<proto::FetchBlockRequest>,
     ) -> Answer<Self::FetchBlockStream> {
-        let call = request.extensions().clone();
         let proto::FetchBlockRequest { id, lane } = self.change(request)?;
         let (id, transport) = (BlockId(name("id", &id)?), self.lane(lane)?);
         let Ok(node) = transport.ledger() else {
             let block = transport.fetch_block(id).await.map_err(refusal)?;
             return items(stream::iter(block_parts(Delivery::Block(block))).map(Ok));
         };
-        // A call holds no place while it waits for its block, and none of the block while it waits for a place.
-        drop(node.await_block(id).await.map_err(refusal)?);
-        let reading = self.readings.begin(&call).await?;
-        let open = async || node.block_by_id(id).await.map_err(refusal);
-        let headers = open().await?.into_headers(|| reading.note_move()).await.map_err(refusal)?;
-        items(reading.parts(open().await?, headers))
+        let reader = node.await_block(id).await.map_err(refusal)?;
+        items(self.readings.parts(&node, reader).await.map_err(refusal)?)
     }
 
     async fn serve_blocks(

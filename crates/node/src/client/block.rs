@@ -181,8 +181,12 @@ impl BlockReader {
         };
     }
 
-    /// Reads the whole block. No part of it may have been read yet.
-    pub(crate) async fn into_block(mut self) -> Result<Block, Error> {
+    /// Reads the whole block.
+    ///
+    /// # Panics
+    /// If a part of it has been read already.
+    pub async fn into_block(mut self) -> Result<Block, Error> {
+        assert_eq!(self.returned, 0, "a part of the block has been read already");
         let mut sets = Vec::new();
         while let Some(set) = self.next_set().await? {
             sets.push(set);
@@ -190,13 +194,11 @@ impl BlockReader {
         Ok(Block { lanes: self.lanes, sets: sets.into() })
     }
 
-    /// The [headers](Block::headers) of the parts that are left. It reads those, but holds only one at a time,
-    /// and calls `progress` after each.
-    pub async fn into_headers(mut self, mut progress: impl FnMut()) -> Result<Vec<u8>, Error> {
+    /// The [headers](Block::headers) of the parts that are left. It reads those, but keeps none.
+    pub async fn into_headers(mut self) -> Result<Vec<u8>, Error> {
         let mut signed = Vec::new();
-        while let Some(set) = self.next_of(Amount::OneSet).await? {
+        while let Some(set) = self.next_set().await? {
             signed.extend(set.header().to_signed_bytes());
-            progress();
         }
         Ok(stored_headers(self.lanes, signed))
     }
