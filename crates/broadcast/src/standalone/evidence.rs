@@ -65,17 +65,20 @@ impl RecentEvidence {
     }
 
     /// Takes a shred that the broadcast has verified, and returns the proof that is to be reported, if it makes one. The
-    /// old blocks that a client fetches leave no witnesses.
+    /// witnesses of the old blocks that a client fetches are not shown to peers.
     pub(super) fn witness(&mut self, link: &mut Link, shred: Shred) -> Option<EquivocationProof> {
-        let header = shred.signed_header();
-        let is_of_use =
-            !is_long_over(&link.env, header.slot) || self.witnesses.rival_of(header).is_some();
-        is_of_use.then(|| self.compare_or_keep(link, shred))?
+        let is_shown = !is_long_over(&link.env, shred.signed_header().slot);
+        self.compare_or_keep(link, shred, is_shown)
     }
 
-    fn compare_or_keep(&mut self, link: &mut Link, shred: Shred) -> Option<EquivocationProof> {
+    fn compare_or_keep(
+        &mut self,
+        link: &mut Link,
+        shred: Shred,
+        is_shown: bool,
+    ) -> Option<EquivocationProof> {
         let Some(proof) = self.proof_with(shred.clone().into()) else {
-            self.witnesses.keep(link.env.now, &shred);
+            self.witnesses.keep(link.env.now, &shred, is_shown);
             return None;
         };
         self.wants(&link.env, &proof).then(|| self.adopt(link, proof))
@@ -101,7 +104,7 @@ impl RecentEvidence {
                 let is_kept = self.counts(&link.env, header.slot, header.signer)
                     && !self.witnesses.has(header)
                     && self.ration.admit(link, from, header, payer, has_led);
-                return is_kept.then(|| self.compare_or_keep(link, shred))?;
+                return is_kept.then(|| self.compare_or_keep(link, shred, true))?;
             }
             Stray::Headers(headers) => {
                 let rival = headers.iter().find_map(|it| self.witnesses.rival_of(it))?;

@@ -17,7 +17,7 @@ const SHOWING_PERIOD: Duration = ms(3000);
 struct Version {
     sets: BTreeMap<u16, Shred>,
     came: Time,
-    show_at: Time,
+    show_at: Option<Time>,
 }
 
 #[derive(Default)]
@@ -40,18 +40,21 @@ impl Witnesses {
     }
 
     /// Keeps a verified shred that has no rival.
-    pub(super) fn keep(&mut self, now: Time, shred: &Shred) {
+    pub(super) fn keep(&mut self, now: Time, shred: &Shred, is_shown: bool) {
         let header = shred.signed_header();
-        let new = || Version { sets: BTreeMap::new(), came: now, show_at: now + SHOWING_PERIOD };
+        let new = || Version { sets: BTreeMap::new(), came: now, show_at: None };
         let version = self.0.entry((header.slot, header.signer)).or_insert_with(new);
+        version.show_at = version.show_at.or(is_shown.then_some(now + SHOWING_PERIOD));
         version.sets.entry(header.number).or_insert_with(|| shred.clone());
     }
 
     /// The highest header of each run of consecutive sets, in the slots whose turn it is to be shown.
     pub(super) fn take_due(&mut self, now: Time) -> Vec<SignedHeader> {
         let mut due = Vec::new();
-        for Version { sets, show_at, .. } in self.0.values_mut().filter(|it| now >= it.show_at) {
-            *show_at = now + SHOWING_PERIOD;
+        for Version { sets, show_at, .. } in
+            self.0.values_mut().filter(|it| it.show_at.is_some_and(|at| now >= at))
+        {
+            *show_at = Some(now + SHOWING_PERIOD);
             let is_followed =
                 |number: u16| number.checked_add(1).is_some_and(|it| sets.contains_key(&it));
             due.extend(

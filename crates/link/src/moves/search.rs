@@ -29,6 +29,9 @@ const LATER_ENTRIES: usize = 4;
 /// Another entry is put in force once it has answered this many challenges since the listed one, or the one in force, did.
 const LEAD: u8 = 5;
 
+/// It lapses once it has left this many unanswered, since it hides the notices that are sealed under the listed key.
+const MOST_UNANSWERED: u8 = 10;
+
 /// How an epoch says that a member is reached.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) struct Entry {
@@ -74,6 +77,8 @@ struct Sought {
     asked_at: Option<Time>,
     /// The entry that is in force in place of the listed one.
     found: Option<Entry>,
+    /// How many turns the member has had since that entry answered.
+    unanswered: u8,
 }
 
 impl Sought {
@@ -88,7 +93,7 @@ impl Sought {
         if takes_over {
             self.found = Some(entry).filter(|&it| it != self.listed.entry);
             self.former.take_if(|_| self.found.is_none());
-            self.listed.lead = 0;
+            (self.listed.lead, self.unanswered) = (0, 0);
             for it in self.former.iter_mut().chain(&mut self.later) {
                 (it.counted_to, it.lead) = (it.counted_to.max(sent_at), 0);
             }
@@ -148,8 +153,10 @@ impl Search {
         });
         for peer in Vec::from_iter(due.map(|(&peer, _)| peer).take(MEMBERS_AT_ONCE)) {
             self.turn = (peer.0 + 1, env.now + super::round(out));
-            let Sought { listed, former, later, asked_at, found } =
+            let Sought { listed, former, later, asked_at, found, unanswered } =
                 self.sought.get_mut(&peer).expect("it is sought");
+            found.take_if(|_| *unanswered >= MOST_UNANSWERED);
+            *unanswered = unanswered.saturating_add(1);
             let is_silent = asked_at.replace(env.now) > Some(listed.counted_to);
             let later = later.iter_mut().filter(|it| is_stalled || *found == Some(it.entry));
             let moved_to = moved(peer).map(|to| (listed.entry.address, to));
@@ -193,7 +200,14 @@ fn seek(env: &Env, peer: ValidatorIndex, known: Option<Sought>) -> Option<Sought
         let mut earlier = epochs[..begun].iter().rev().filter_map(|it| Entry::of(env, it, peer));
         let former = earlier.find(|it| it.address != listed.address);
         let former = former.map(|it| Entry { address: it.address, ..listed }.into());
-        Sought { listed: listed.into(), former, later: Vec::new(), asked_at: None, found: None }
+        Sought {
+            listed: listed.into(),
+            former,
+            later: Vec::new(),
+            asked_at: None,
+            found: None,
+            unanswered: 0,
+        }
     });
     let mut known = std::mem::take(&mut sought.later);
     for entry in epochs[begun..].iter().filter_map(|it| Entry::of(env, it, peer)) {

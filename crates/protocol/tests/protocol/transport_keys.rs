@@ -274,6 +274,24 @@ fn a_peer_that_took_its_next_transport_key_too_early_can_go_back() {
     assert!(vote_arrives(&mut net, 1, 0));
 }
 
+// Bug 1761.
+#[test]
+fn such_a_peer_can_also_come_back_at_another_address() {
+    let mut net = before_an_epoch(vec![entry(0, 0), entry(1, 1), entry(2, 0), entry(3, 0)]);
+    restart_with(&mut net, 1, 1);
+    net.run(7000);
+    let key_of_peer = |net: &Net| {
+        let cluster = net.nodes[0].protocol.cluster();
+        *cluster.transport_key(cluster.index_of(&key(1).public()).unwrap())
+    };
+    let early = key_of_peer(&net);
+    assert!((0..150).all(|_| vote_arrives(&mut net, 1, 0)));
+    restart_with(&mut net, 1, 0);
+    net.nodes[1].address = address(50);
+    net.run(15_000);
+    assert_ne!(key_of_peer(&net), early, "its notices would be refused");
+}
+
 #[test]
 fn a_stall_changes_no_key_that_answers_and_brings_back_none_that_was_replaced() {
     let moved = Validator { address: address(50), ..entry(1, 1) };
