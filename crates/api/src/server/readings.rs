@@ -63,7 +63,8 @@ pub(super) struct Readings {
     own: Mutex<BTreeMap<ConnectionId, Arc<Places>>>,
     ahead: Arc<Semaphore>,
     whole_bytes: Arc<Semaphore>,
-    reading_headers: Semaphore,
+    /// The turns of local blocks, and those of archived ones, which may hang.
+    reading_headers: [Semaphore; 2],
 }
 
 /// One call's leave to read. Clones share it.
@@ -80,7 +81,7 @@ impl Default for Readings {
             own: Mutex::default(),
             ahead: Arc::new(Semaphore::new(MAX_READING_AHEAD)),
             whole_bytes: Arc::new(Semaphore::new(MAX_WHOLE_BYTES)),
-            reading_headers: Semaphore::new(MAX_READING_AHEAD),
+            reading_headers: [MAX_READING_AHEAD; 2].map(Semaphore::new),
         }
     }
 }
@@ -122,8 +123,9 @@ impl Readings {
             };
             return Ok(stream::unfold(rest, next).boxed());
         }
+        let turns = &self.reading_headers[usize::from(reader.is_archived())];
         drop(reader);
-        let _turn = self.reading_headers.acquire().await;
+        let _turn = turns.acquire().await;
         let headers = node.block_by_id(info.block.id).await?.into_headers().await?.into();
         let mut first = BlockPart { info: Some(info.into()), headers, lane, ..Default::default() };
         let reading = Reading { place: None, ahead: self.ahead.clone() };

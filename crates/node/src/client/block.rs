@@ -38,6 +38,7 @@ pub struct BlockReader {
     lanes: Lanes,
     info: BlockInfo,
     rooted: bool,
+    is_archived: bool,
     /// Whether the node knew, before the block was looked for, that an absent one does not exist.
     can_deny: bool,
     reads: Reads,
@@ -78,6 +79,7 @@ impl BlockReader {
         let can_deny = standing.can_deny;
         let found = reads.start(move |reader| find(reader, slot, id, &standing)).await;
         let (info, sets, rooted) = found.map_err(|error| claim(error, can_deny).in_slots(lanes))?;
+        let is_archived = sets.as_ref().is_none_or(BlockSets::has_moved);
         let (ahead, run) = match sets {
             Some(sets) => (Ahead::Idle(Some(sets)), Vec::new()),
             None => {
@@ -89,7 +91,18 @@ impl BlockReader {
             }
         };
         let (run, reads) = (run.into_iter(), reads.clone());
-        Ok(Self { lanes, info, rooted, can_deny, reads, run, returned: 0, is_at_end: false, ahead })
+        Ok(Self {
+            lanes,
+            info,
+            rooted,
+            is_archived,
+            can_deny,
+            reads,
+            run,
+            returned: 0,
+            is_at_end: false,
+            ahead,
+        })
     }
 
     /// The block's name, its parent and its length.
@@ -105,6 +118,11 @@ impl BlockReader {
     /// Whether the block was on the rooted chain when it was opened.
     pub fn is_rooted(&self) -> bool {
         self.rooted
+    }
+
+    /// Whether any of the block had moved to the archive when it was opened.
+    pub fn is_archived(&self) -> bool {
+        self.is_archived
     }
 
     /// Whether the block's last part has been returned.

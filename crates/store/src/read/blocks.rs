@@ -181,6 +181,16 @@ impl BlockSets {
         self.manifest.info
     }
 
+    /// Whether any of the block's sets has moved to the archive.
+    pub fn has_moved(&self) -> bool {
+        self.manifest
+            .sets
+            .iter()
+            .map(|set| set.at)
+            .min()
+            .is_some_and(|at| self.reader.has_moved(at))
+    }
+
     /// Reads the next sets, up to 1 MiB of them, which is much cheaper than reading them one by
     /// one. The result is empty after the last set.
     pub fn next_run(&mut self) -> Result<Vec<Set>> {
