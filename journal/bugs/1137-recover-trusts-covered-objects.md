@@ -19,3 +19,5 @@ A recovery now remembers where each dropped copy was. At its end it mends from t
 
 Without marks, only the whole history shows which blocks have two copies. Nor does an index say whether a release with marks has written all of it, so every recovery would have to download everything.
 `kestrel archive adopt` does just that.
+
+`just bugs -k 1137` is expected to fail. It has `f09f8360` archive both copies, and its control has this release do so.

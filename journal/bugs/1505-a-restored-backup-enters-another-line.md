@@ -9,6 +9,6 @@
   That the first find had this cause is likely, but cannot be proved.
 - **Fix:** Once any object contradicts the folder, a later one joins its line only by a tag, a name or a file. The blocks of the rest are imported. An object that repeats the seal of an allowed one is the same segment, and contradicts nothing.
 - **Cost:** If the archive has a second line, a backup imports its own later objects from their first recovery or loss on, where it used to join them. That is slower, and writes those blocks to the archive again.
-- **Not covered:** A line that has lost every object which could contradict the folder still passes for its continuation. A folder that was spliced before the fix keeps the names that it has recorded.
+- **Not covered:** Bugs [1840](1840-a-backup-enters-a-line-with-a-gap.md), of a line that has lost the objects which contradict the folder, and [1841](1841-a-spliced-folder-stays-damaged.md), of a folder that was spliced before the fix.
 - **Test:** `a_restored_backup_does_not_go_on_into_another_line_where_no_tag_joins_them`, whose five seeds each fail without the fix, and `tools/restored_backup_enters_another_line.py`, in which 35 of 109 final blocks gave `DATA_LOSS`.
   The search, which also checks that the blocks of the backup and of the archive come back, is `a_second_recovery_reads_the_same_blocks_whichever_backups_were_restored`.

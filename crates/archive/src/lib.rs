@@ -184,7 +184,8 @@ impl Archive for Remote {
         // Only a call shows what a bucket's policy allows under a prefix.
         let trial = format!("{name}.write-test");
         self.put(&trial, "kestrel doctor\n".into())?;
-        self.get(&trial, 0..1).map(drop)
+        self.get(&trial, 0..1)?;
+        self.list(&trial).map(drop)
     }
 }
 

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use kestrel_protocol::Write;
 use kestrel_shred::Witness;
-use kestrel_store::{Archiver, Flaw, Reader, Store};
+use kestrel_store::{Access, Archiver, Flaw, Reader, Store};
 
 use crate::Migration;
 use crate::error::{Error, Result};
@@ -42,8 +42,9 @@ pub fn copy(
     }
     let open = || Store::open_on(migration.disk.clone(), staging, old.cluster);
     let (mut store, _) = open()?;
-    let archiver =
-        migration.archive.clone().map(|(archive, limit)| store.archive_to(archive, limit));
+    let archiver = migration.archive.clone().map(|(archive, limit)| {
+        store.archive_to(archive, limit.min(room_for_segments(migration, source)))
+    });
     archiver.iter().try_for_each(Archiver::check)?;
     let mut new = NewStore { store, archiver };
 
@@ -74,6 +75,12 @@ pub fn copy(
     // An earlier try's part may have been damaged since.
     let is_whole = found.root() == state.root() && first_loss(&store.reader()).is_none();
     is_whole.then_some(()).ok_or(Error::DamagedCopy)
+}
+
+/// A little more than the old folder's rooted blocks take. A migration asks for no more room, whatever the node's limit is.
+fn room_for_segments(migration: &Migration, source: &Source) -> u64 {
+    let size = |slot| migration.disk.open(&source.old.slot_path(slot), Access::Read)?.size();
+    source.chain.iter().flat_map(|it| size(it.slot)).sum::<u64>() + 2 * COMMIT_BYTES as u64
 }
 
 /// Reads the folder's part of a log back, and returns the first flaw that no twin of a page makes up for.

@@ -6,8 +6,8 @@ The backup's log has come to end at the number of a segment that the other line 
 from rig import *
 
 
-def trial(folder: Path) -> str | None:
-    net = Net(folder, nodes=1, slot_ms=400, block_bytes=400_000, more=["--consensus-slots"])
+def trial(folder: Path, program: str = KESTREL) -> str | None:
+    net = Net(folder, nodes=1, slot_ms=400, block_bytes=400_000, program=program, more=["--consensus-slots"])
     node, archive, backup = net.nodes[0], folder / "archive", folder / "backup"
     archive.mkdir()
     run("archive", "init", archive, check=True)
@@ -57,9 +57,13 @@ def trial(folder: Path) -> str | None:
         net.grow(1)
     node.stop()
     recover()
+    if program != KESTREL:
+        net.program = KESTREL
+        recover()
     assert node.start()
     codes = node.read_all(net.final)
     return f"no object is damaged, and yet the final blocks give {codes}" if set(codes) != {"OK"} else None
 
 
-main(trial)
+if __name__ == "__main__":
+    main(trial)

@@ -16,6 +16,8 @@ use std::process::ExitCode;
 use kestrel_node::{Config, History, Node, StartError};
 use kestrel_protocol::Time;
 use kestrel_store::{Error, Reader, archive_id};
+use rustix::fs::{Access, access};
+use rustix::io::Errno;
 
 use crate::Outcome;
 use crate::config::{NodeFile, with_epochs};
@@ -102,15 +104,30 @@ fn folder(config: &Config) -> Finding {
     if let Err(error) = Node::check_folder(config) {
         return would_not_start(error);
     }
-    match Reader::open(&config.data_dir).map_or(Ok(()), |reader| reader.check_access()) {
+    let check = |reader: Reader| {
+        reader.check_access().map_err(|it| it.to_string())?;
+        check_writable(&config.data_dir)
+    };
+    match Reader::open(&config.data_dir).map_or(Ok(()), check) {
         Ok(()) => Finding::Good(
             "the data folder opens, and fits the config and the validator file".into(),
         ),
         Err(error) => Finding::Failure(
-            error.to_string(),
+            error,
             "give the node's user access to every file of the data folder".into(),
         ),
     }
+}
+
+/// Fails if this user may not write to a segment, or make a segment or a file of the index. A start does not show that.
+fn check_writable(data_dir: &Path) -> Result<(), String> {
+    let [segments, index] = ["segments", "index"].map(|it| data_dir.join(it));
+    let files = fs::read_dir(&segments).into_iter().flatten().flatten().map(|it| it.path());
+    files.chain([segments, index]).try_for_each(|path| match access(&path, Access::WRITE_OK) {
+        // A running node may have moved it meanwhile.
+        Ok(()) | Err(Errno::NOENT) => Ok(()),
+        Err(error) => Err(format!("cannot write to {}: {error}", path.display())),
+    })
 }
 
 fn would_not_start(error: StartError) -> Finding {

@@ -92,7 +92,7 @@ type Versions = BTreeMap<u32, Vec<Version>>;
 impl Lineage<'_> {
     /// The folder's object for each segment from `first` on that has one. Its own files go up to segment `own`.
     pub fn choose(mut self, first: u32, own: u32) -> Result<BTreeMap<u32, Object>> {
-        let versions = self.versions(first.saturating_sub(1))?;
+        let versions = self.versions(first.saturating_sub(1), own)?;
         let mut wanted = Vec::from_iter(self.latest_end(&versions, own)?);
         let last = wanted.first().map_or(own, |end| end.0);
         let (mut chosen, mut read_from) = (BTreeMap::<u32, Object>::new(), last + 1);
@@ -158,11 +158,14 @@ impl Lineage<'_> {
     }
 
     /// Every version of the segments from `first` on, as far as the archive has any.
-    fn versions(&self, first: u32) -> Result<Versions> {
+    fn versions(&self, first: u32, own: u32) -> Result<Versions> {
         let listed = self.objects.listed.range(first..).map(|(&segment, _)| segment);
         let numbers = listed.flat_map(|it| [it.saturating_sub(1).max(first), it, it + 1]);
         let (mut versions, mut has_parted) = (Versions::new(), false);
+        let has_parted_early = self.objects.listed.range(own + 1..).next().is_some()
+            && self.has_two_lines_before(own)?;
         for segment in BTreeSet::from_iter(numbers.chain(self.local.last().copied())) {
+            has_parted |= has_parted_early && segment > own;
             let mut rivals = self.rivals(segment)?;
             for version in &mut rivals {
                 let is_allowed = link_back(&versions, segment, version).unwrap_or(!has_parted);
@@ -180,6 +183,18 @@ impl Lineage<'_> {
             versions.extend((!rivals.is_empty()).then_some((segment, rivals)));
         }
         Ok(versions)
+    }
+
+    /// Whether two objects of an earlier segment have different seals. That shows another line, although no file
+    /// is left to contradict it.
+    fn has_two_lines_before(&self, end: u32) -> Result<bool> {
+        for (&segment, _) in self.objects.listed.range(..end).filter(|it| it.1.len() > 1) {
+            let seals = Vec::from_iter(self.rivals(segment)?.iter().filter_map(|it| it.seal));
+            if seals.iter().any(|&it| it != seals[0]) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// The versions of one segment. The folder's file is one of them only if no object is a copy of it.
