@@ -151,3 +151,38 @@ These too were read by a model that wrote none of them and ran nothing.
 | `an_empty_disk_catches_up_to_a_cut_or_starts_from_it` | `81ec0cee` | Stricter: the half that catches up has live peers again. The start's half still restarts them. The assertions are the same. |
 | `peers_slot_is_a_false_floor.py` | `ba0b21d9` | Stricter: it always runs nodes, follows the guide's present floor, wants a block in the next turn, and has lost `sometimes` (1343). Its workload differs: four nodes, no root, and a leader that is deaf after its restart. It tries only a lead of one slot. |
 | `Net::new` in `disk_trouble.rs` | `4d90dc84` | As strict. The size of a block is a parameter, and the older tests keep theirs. |
+
+# Those that were changed after `7af1a356`
+
+These were read in the same way, by a model that wrote none of them and ran none. One test was replaced, and no other was removed.
+
+## Weaker
+
+| test | by | verdict |
+| --- | --- | --- |
+| `a_signer_that_knows_only_the_earlier_term_does_not_undo_giving_way` | signing | Its authors did not list this one. It gains a lost record (1527) and a refused takeover (1681). But it now waits for the data folder before the kill, so it no longer tries a host whose record alone says that it has given way. The first host's signer also runs on. |
+
+## As strict, with a reservation
+
+| test | by | verdict |
+| --- | --- | --- |
+| `a_mended_proof_is_told_only_to_a_subscriber_whose_replay_lacked_it` | checks | It replaces the test of bug 87, which its author found to pass without the fix. It keeps the live subscriber and the one that is owed the proof. It loses the one that has had the proof, and the damage now comes before the start. |
+| `a_record_does_not_fence_a_host_with_another_signer_…` | signing | It waits until the spare knows the term, and no longer until the record fences nobody. The assertions are the same, but a takeover between those two moments is not tried. |
+| the audit's `Rogue.stop` | checks | A new excuse, on every path, but a narrow one: a bare shred that equals one of a block which the audit itself signed as invalid. Any other bytes are judged as before. |
+| `node_leaves_a_used_key_marked_new.py` | signing | It first starts the node once, and does what a refusal says (1561). The verdict is the same. It does not demand that refusal. |
+| `scripts.txt` | signing | The scripts of the fixed parts of bugs 1528 and 1560 stand under 1349 and 1347, so they must pass. `just bugs -k 1528` therefore runs nothing. The rest of each has a marked test. |
+| the audit's four checks of bug 758 | checks | The looser forms are unchanged. The first forms are back beside them, but neither outcome of those fails. |
+
+## As strict, or stricter
+
+| test | by | verdict |
+| --- | --- | --- |
+| `tests/history/soak.py` | checks | Stricter. Apart from one message, it is as it was before `d9d7b9a8`. That form once failed by chance, before bug 743 was fixed. |
+| the explorer's `Cuts` | checks | A full disk's excuse now ends (754). Each turn takes the disk's flag, so the excuse in `check_start` is narrower too. |
+| the fuzzer's rig and judge | checks | The old two clusters get the same inputs and rules. Roots are judged by lane, and each input is played on one more path. |
+| the audit's harness and checker | checks | On the old path the stride is 1, which changes nothing. `another_parent` is one slot earlier, and still conflicts. Shreds for heads count as whole shreds. |
+| `.ci/run` | checks | It has one more step. |
+| `a_planted_proof_does_not_keep_a_better_one_from_the_client` | evidence | It has lost its mark, has the same inputs, and demands exactly a weak proof and then a strong one. |
+| the marked tests of bugs 754, 1204, 1282, 1394, 1432, 1495, 1496 and 1565 | several | They have lost their marks, with the same workloads, seeds and limits. The script of 1540 has lost `sometimes`. |
+| the tests of bugs 1280 and 1347, and `file_times_pass_a_restored_spare.py` | signing | Each has one more case. That of 1280 needs a runner that does not pass on an ignored `SIGHUP`. |
+| `end_while_comparisons_hang`, `notes_leaders_of_an_ended_set`, `a_bucket_that_is_absent_…`, the store's contract | several | Their bodies are shared with new tests, and run the same cases. The contract has one more field. |

@@ -7,6 +7,8 @@ On a quiet machine with a fast disk, the median wait rose by 1 to 2 ms, and proc
 
 [A later series](#again-at-09e873f8) takes in the fixes up to `09e873f8`. Processor time rose by 0 to 7%, the median wait by at most 2 ms, and the p99 by at most 6.
 
+[The last series](#again-at-ce5c5598) goes up to `ce5c5598`. Processor time showed no steady change without crashes, and rose by 4 to 14% with them. The median wait rose by at most 3 ms, and the p99 by at most 23.
+
 ## Method
 
     sed '/^\[\[fault/,$d' scenarios/full-size.toml > no-crashes.toml
@@ -91,3 +93,41 @@ With five nodes crashed, **four promises held in every run, and timeliness was n
 - Without crashes, later waves were needed 33 to 43% more often in three pairs of four. With crashes, they were needed 67% more often in one pair, and less often in three.
 
 None of these changes was traced to a fix. No build ran a seed twice, so the noise within a pair is not known.
+
+## Again at `ce5c5598`
+
+Here *before* is still `f09f8360`, and *after* is `ce5c5598`. Later fixes were not timed. The method and the kind of machine are those of the series above.
+The host kept the cores waiting for at most 0.4 s a turn, and a synced write took 0.19 to 0.35 ms. No node needed repair. *Memory* is the largest node's, in MB. Every run is below.
+
+Without crashes, **all five promises held in every run:**
+
+| seed | build | p50 | p99 | longest | wire | CPU | later wave | memory |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1091701 | before | 37 | 217 | 232 | 1.50 | 10.7 | 440 | 87 |
+| | after | 40 | 232 | 293 | 1.50 | 11.2 | 409 | 90 |
+| 1091702 | before | 65 | 175 | 334 | 1.50 | 11.6 | 364 | 84 |
+| | after | 66 | 180 | 230 | 1.49 | 11.0 | 406 | 85 |
+| 1091703 | before | 40 | 167 | 176 | 1.50 | 11.0 | 340 | 84 |
+| | after | 39 | 170 | 224 | 1.48 | 10.9 | 514 | 84 |
+| 1091704 | before | 64 | 212 | 233 | 1.51 | 11.2 | 479 | 83 |
+| | after | 67 | 212 | 233 | 1.53 | 11.6 | 415 | 87 |
+
+With five nodes crashed, **four promises held in every run, and timeliness was not tested:**
+
+| seed | build | p50 | p99 | longest | wire | CPU | later wave | memory |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1091711 | before | 92 | 264 | 330 | 1.54 | 12.1 | 277 | 92 |
+| | after | 92 | 265 | 275 | 1.52 | 13.8 | 349 | 93 |
+| 1091712 | before | 66 | 181 | 252 | 1.58 | 13.6 | 271 | 87 |
+| | after | 67 | 204 | 230 | 1.57 | 14.2 | 316 | 88 |
+| 1091713 | before | 63 | 215 | 259 | 1.59 | 13.7 | 129 | 87 |
+| | after | 65 | 205 | 298 | 1.59 | 15.1 | 165 | 88 |
+| 1091714 | before | 87 | 221 | 255 | 1.53 | 12.1 | 354 | 92 |
+| | after | 89 | 216 | 247 | 1.52 | 13.4 | 345 | 95 |
+
+- **With crashes, processor time rose in all four pairs, by 4 to 14%,** and in three by 10% or more. At `09e873f8` it rose by 1 to 7%. Without crashes it moved by -5 to +5%.
+- The median moved by -1 to +3 ms, and the p99 by -10 to +23 ms. The wire bytes moved by about 1% at most, and memory rose by 0 to 4 MB.
+- The longest wait rose in three pairs, at worst from 232 to 293 ms, and fell in four.
+- Later waves were needed 12 to 51% more often in five pairs, and 3 to 13% less often in three.
+
+None of these changes was traced to a fix. The two series have different seeds and machines, so they do not show whether the fixes since `09e873f8` added the processor time.
