@@ -12,3 +12,9 @@
 - **Not covered:** Bugs [1840](1840-a-backup-enters-a-line-with-a-gap.md), of a line that has lost the objects which contradict the folder, and [1841](1841-a-spliced-folder-stays-damaged.md), of a folder that was spliced before the fix.
 - **Test:** `a_restored_backup_does_not_go_on_into_another_line_where_no_tag_joins_them`, whose five seeds each fail without the fix, and `tools/restored_backup_enters_another_line.py`, in which 35 of 109 final blocks gave `DATA_LOSS`.
   The search, which also checks that the blocks of the backup and of the archive come back, is `a_second_recovery_reads_the_same_blocks_whichever_backups_were_restored`.
+
+## A lower root after damage
+
+An independent test compared recoveries with those of `7af1a356` in 85 random runs. In three, each with a damaged archive, the root was lower: 104 against 155, 70 against 102, and 59 against 67 in one lane.
+As many final blocks could be read, since those above the root are held but not rooted. Some that had given `DATA_LOSS` gave `UNAVAILABLE`. Neither a second recovery nor the fix of bug 1840 changes the root that is reported.
+This is probably a cost of the fix, since an import does not root past a block that it lacks. No build without only that fix was tried.
