@@ -130,6 +130,7 @@ The [glossary](../docs/glossary.md) explains the terms. Older pages say *view* f
 | [exploring-lanes](exploring-lanes.md) | What did exploring, fuzzing and planning lanes find? |
 | [many-machines](many-machines.md) | Do 250 machines carry full blocks, and 2,000 real validators sixteen lanes? |
 | [trials](trials.md) | What did the last check of the promises, the fuzzers and the breakages find? |
+| [last-verdicts](last-verdicts.md) | Which promises hold after the last fixes, and on what evidence? |
 | [history-test-and-the-least-limit](history-test-and-the-least-limit.md) | Why did a node stay over its limit in the history test? |
 | [races-in-the-audit](races-in-the-audit.md) | Which trials assumed an order that nothing promises? |
 | [races-in-the-rust-tests](races-in-the-rust-tests.md) | Which tests of real nodes could fail by chance, and why do they run first? |
