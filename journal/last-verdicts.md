@@ -7,7 +7,7 @@ A promise that an open bug in the README contradicts is broken, whether or not t
   The load and the checker are an earlier independent test's. They had one or two lanes, both schedules, changing members, followers, a transport, an archive, delay and up to 15% loss.
   Faults were kills, pauses, cuts, twins, altered and replayed packets, a wrong root, 20 power cuts on ext4, failed and hung syncs, and old, full and unmounted disks.
 - **`tests/bugs`,** at `93088bcc`: of 269 scripts, 240 passed, 16 failed as expected, two marked `sometimes` passed, and **11 failed**.
-  At `442c86d7` the 61 for the tools and for fetches ran again: 55 passed, five failed as expected, and one was skipped.
+  At `442c86d7` the 61 for the tools and for fetches ran again: 55 passed, five failed as expected, and one was skipped. Run by itself, that one shows the open bug 1841.
 - **The scripts that first showed the known bugs,** at `93088bcc`: 93 of 105 passed, and **12 did not**.
 - **CI** means a full run of `64bd9b4f`, which this test only read. Its 2,563 Rust tests, the history tests, the ecosystem checks and two cluster runs passed. Of the audit, 289 tests passed and **two failed**.
 - **Reading the latest fixes** found [bug 1860](bugs/1860-archived-fetches-hold-up-a-local-one.md), which is fixed.
@@ -20,7 +20,7 @@ Reruns were at `93088bcc`, with the control and on `7af1a356`. They were outside
 | --- | --- | --- |
 | 723, 832, 931, 1103 in `tests/bugs` | Passed, although expected to fail. | All pass. Each script tests the fixed part of a bug that is partly open. |
 | 779, 780 in `tests/bugs` | 6 of 50 and 53 of 100 blocks were refused as over capacity. | All pass. |
-| 583 in both sets | Nine of 57 blocks were refused. | The copy in `tests/bugs` passes. The first script had two refused, and one on `7af1a356`. The controls pass. |
+| 583 in both sets | Nine of 57 blocks were refused. | The copy in `tests/bugs` passes. The first script had two refused, and one on `7af1a356`. The controls pass. On a quiet machine it passed twice at `442c86d7`. |
 | 819 in both | Could not tell: a root was refused. | All pass, except that the first script's control could not tell. |
 | 828 in both | Four and six of about 1,400 completions were late or repaired. | It failed three of five runs, and one of five on `7af1a356`. The control passed. Both passed the last two runs, when the load had fallen. |
 | 834 in `tests/bugs` | The machine was too slow to fill the memory. | One run was stopped after 120 s. The next passed in 131 s, against 109 s on `7af1a356`. The control passed. |
