@@ -121,3 +121,5 @@ Reruns were at `93088bcc`, with the control and on `7af1a356`. They were outside
 | Q129 | **broken** | 203, 561, 748, 1115, 1470, 1622 |
 | Q130 | **broken** | 1563 |
 | Q131 to Q133 | held | CI, with the demo. 794, 795 and 796 pass. |
+
+Bugs 1820, 1880 and 1881 were listed after these verdicts, which do not take them into account.

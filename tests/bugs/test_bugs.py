@@ -2,6 +2,7 @@
 
 A script exits with 1 if its bug shows, 0 if not, and 2 if it could not tell. With `--control` it leaves its trigger out.
 The test of a bug that the README lists is expected to fail, and must do so unless its line says `sometimes`.
+A line that says `fixed` is of the fixed part of such a bug, and must pass.
 """
 
 import os
@@ -22,7 +23,8 @@ class BugShows(Exception):
 
 
 def case(bug, script, *notes):
-    mark = pytest.mark.xfail(bug in OPEN, reason=f"bug {bug}", raises=BugShows, strict="sometimes" not in notes)
+    is_open = bug in OPEN and "fixed" not in notes
+    mark = pytest.mark.xfail(is_open, reason=f"bug {bug}", raises=BugShows, strict="sometimes" not in notes)
     return pytest.param(HERE / script, marks=mark, id=f"{bug}-{Path(script).stem}")
 
 

@@ -378,8 +378,10 @@ def check_node(node, ledger):
     wait_for(lambda: not node.status().HasField("start"), "the joiner to fill in the chain")
 
     def within_limit():
-        history = node.status().archive
-        return history.archived_before > 0 and history.local_bytes <= history.limit_bytes
+        status = node.status()
+        # The joiner wrote its oldest block last, so that one may be the last to move.
+        has_moved = status.archive.archived_before or status.counters["archive_moved_blocks"]
+        return has_moved and status.archive.local_bytes <= status.archive.limit_bytes
 
     wait_for(within_limit, f"{node.folder.name} to get within its limit")
     for block in ledger.chain(ledger.root):
@@ -400,6 +402,8 @@ def verify_folder(node, archive):
 def main(options, stack):
     folder = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="kestrel-history-")))
     init = [KESTREL, "init", folder / "net", "--nodes", str(NODES), "--port", str(options.port)]
+    # A limit of under four of the largest blocks need not hold.
+    init += ["--max-block-bytes", str(options.block_bytes)]
     subprocess.run([*init, "--slot-ms", str(options.slot_ms)], check=True, stdout=subprocess.DEVNULL)
     server = start_s3(stack) if options.s3 else None
     volume = Volume(folder, stack) if options.unmount else None
