@@ -53,6 +53,10 @@ test-docs:
 weight:
     .ci/weight
 
+# Print the lines and constants of the protocol's crates. A change that adds constants should say why.
+size *crates:
+    @.ci/size "$@"
+
 # Check that the command builds without the attackers, the simulator and the chart library.
 operator-build:
     .ci/operator-build
