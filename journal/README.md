@@ -32,6 +32,7 @@ The [glossary](../docs/glossary.md) explains the terms. Older pages say *view* f
 | [consensus-slots](consensus-slots.md) | How can an engine open slots at its own pace, and what replaces each job of the clock? |
 | [keys](keys.md) | How can the signing key be slow, remote or down, and what does a second key have to be bound to? |
 | [clock-steps](clock-steps.md) | How does a node carry on when its wall clock steps? |
+| [wire-7](wire-7.md) | What is the next wire format, byte by byte, and which other envelopes lost? |
 | [readiness](readiness.md) | When is a node caught up, and when may it say that a block does not exist? |
 | [memory](memory.md) | What held the memory of an overloaded node, and what bounds it now? |
 | [hostile-peers](hostile-peers.md) | Which shared queues and budgets could a well-formed peer use up? |
