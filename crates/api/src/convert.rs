@@ -227,10 +227,13 @@ impl TryFrom<proto::EquivocationProof> for HeldProof {
 }
 
 impl From<Validator> for proto::Validator {
-    fn from(Validator { key, transport_key, stake, address, link_mbit }: Validator) -> Self {
+    fn from(validator: Validator) -> Self {
+        let Validator { key, transport_key, stake, address, link_mbit, books_slots } = validator;
+        let key_if = |is_used: bool| if is_used { name_bytes(key.0) } else { Default::default() };
         let transport_key = transport_key.map(|key| name_bytes(key.0)).unwrap_or_default();
         Self {
-            key: name_bytes(key.0),
+            key: key_if(!books_slots),
+            booking_key: key_if(books_slots),
             transport_key,
             stake,
             address: address.to_string(),
@@ -243,7 +246,15 @@ impl TryFrom<proto::Validator> for Validator {
     type Error = Status;
 
     fn try_from(validator: proto::Validator) -> Result<Self, Status> {
-        let proto::Validator { key, transport_key, stake, address, link_mbit } = validator;
+        let proto::Validator { key, transport_key, stake, address, link_mbit, booking_key } =
+            validator;
+        let books_slots = !booking_key.is_empty();
+        if books_slots && !key.is_empty() {
+            return Err(Status::invalid_argument(
+                "a validator has both `key` and `booking_key`; leave `key` empty if it books its slots",
+            ));
+        }
+        let key = if books_slots { booking_key } else { key };
         let address = address.parse().map_err(|_| {
             Status::invalid_argument(format!("the address {address:.64} is not IP:PORT"))
         })?;
@@ -252,7 +263,7 @@ impl TryFrom<proto::Validator> for Validator {
             [] => None,
             given => Some(PublicKey(name("a validator's transport key", given)?)),
         };
-        Ok(Self { key, transport_key, stake, address, link_mbit })
+        Ok(Self { key, transport_key, stake, address, link_mbit, books_slots })
     }
 }
 

@@ -53,6 +53,10 @@ pub struct Args {
     /// Give each validator a transport key, and leave its signing key to `kestrel sign`.
     #[arg(long)]
     remote_signers: bool,
+    // `Validator::books_slots` has the gain, and why it is off. See journal/bookings.md.
+    /// Have each validator sign only the slots that the others have booked for it. A spare needs this.
+    #[arg(long)]
+    book_slots: bool,
     // `NodeFile::ledger` has the gain, and why it is off. See journal/transport.md.
     /// Run each node as a transport only, with no data folder. It delivers blocks from memory, and carries votes.
     #[arg(long, conflicts_with = "followers")]
@@ -158,6 +162,7 @@ impl Args {
                 stake: if node < self.nodes { STAKE } else { 0 },
                 address: self.address(node),
                 link_mbit: 0,
+                books_slots: self.book_slots && node < self.nodes,
             });
         let genesis = SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis() as u64;
         let mut file =

@@ -166,6 +166,7 @@ mod tests {
                 stake: 1,
                 address: address.parse().unwrap(),
                 link_mbit: 0,
+                books_slots: false,
             });
             let file = ValidatorFile::new(ClusterId([1; 32]), 1_800_000_000_000, validators.into());
             note.holds_for(&Cluster::new(file).unwrap())

@@ -245,6 +245,7 @@ fn draw_epoch(rng: &mut Rng, seed: u64, keys: &[PublicKey], first_slot: Slot) ->
         },
         address: ([10, 0, 0, member as u8 + 1], 8000).into(),
         link_mbit: 0,
+        books_slots: false,
     }));
     let mut leaders = Vec::new();
     if rng.u8(..3) == 0 {

@@ -61,6 +61,7 @@ pub fn made_up_file(scenario: &Scenario) -> Result<ValidatorFile, ScenarioError>
         stake: node.stake,
         address: (Ipv4Addr::from_bits(index as u32), 1).into(),
         link_mbit: node.link_mbit,
+        books_slots: false,
     });
     Ok(ValidatorFile::new(ClusterId([0; 32]), 0, validators.collect()))
 }

@@ -24,6 +24,7 @@ fn most_bytes_held(link_mbit: u32, signer_answers: bool) -> u64 {
     let keys = [1, 2, 3, 4].map(|seed| SecretKey::from_seed([seed; 32]));
     let validators = (1000..).zip(&keys).map(|(port, key)| Validator {
         link_mbit,
+        books_slots: false,
         ..Validator::new(key.public(), 1, ([127, 0, 0, 1], port).into())
     });
     let file = ValidatorFile::new(ClusterId([7; 32]), GENESIS_MS, validators.collect());

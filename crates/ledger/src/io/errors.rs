@@ -18,7 +18,7 @@ pub enum StartError {
     FileEndsLate,
     /// The folder's blocks were checked against another validator file.
     #[error(
-        "the validator file's lanes, leaders, stakes or largest block have changed since this folder took its \
+        "the validator file's lanes, leaders, stakes, books_slots or largest block have changed since this folder took its \
          blocks; put the former file back, or if that was the wrong one, run `kestrel recover`"
     )]
     OtherLeaders,
@@ -119,7 +119,7 @@ pub enum NotReady {
     )]
     OtherSettings,
     #[error(
-        "the node's epoch differs from its peers'; compare the keys, stakes, link_mbit, leaders and \
+        "the node's epoch differs from its peers'; compare the keys, stakes, link_mbit, books_slots, leaders and \
          max_block_bytes of the epoch, or the validator file, that governs their latest block; a stored \
          epoch cannot change, so wait for the next or start on a new folder (`kestrel format`)"
     )]

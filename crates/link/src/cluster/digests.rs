@@ -1,11 +1,12 @@
 //! Short digests of what nodes must agree on, by which a node finds out that it was set up otherwise than
 //! its peers (D10). They cover the values that decide the coding and the trees, and nothing else.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_shred::PublicKey;
 
 use crate::cluster::file::ValidatorFile;
+use crate::cluster::spec::Validator;
 
 /// The digest of the validator file, apart from its first epoch.
 pub(super) fn of_settings(file: &ValidatorFile) -> u64 {
@@ -26,21 +27,22 @@ pub(super) fn of_settings(file: &ValidatorFile) -> u64 {
     digest("kestrel turbine v4 settings digest", &bytes)
 }
 
-/// The digest of an epoch whose members have these keys, stakes and links, by rank. It leaves out the
+/// The digest of an epoch whose members have these entries, by rank. It leaves out the
 /// addresses and transport keys, which shape no tree, and the last slot, since nodes are told of an
 /// extension at different times.
 pub(super) fn of_epoch(
     max_block_bytes: usize,
-    ranked: impl ExactSizeIterator<Item = (PublicKey, u64, u32)>,
+    ranked: &[&Validator],
     leaders: &[PublicKey],
 ) -> u64 {
     let mut bytes = [max_block_bytes, ranked.len()].map(|it| (it as u64).to_le_bytes()).concat();
-    for (key, stake, link_mbit) in ranked {
+    for Validator { key, stake, link_mbit, .. } in ranked {
         bytes.extend(key.0);
         bytes.extend(stake.to_le_bytes());
         bytes.extend(link_mbit.to_le_bytes());
     }
     bytes.extend(leaders.iter().flat_map(|key| key.0));
+    bytes.extend(bookers(ranked.iter().copied()));
     digest("kestrel turbine v4 epoch digest", &bytes)
 }
 
@@ -61,7 +63,15 @@ pub(super) fn of_leaders(file: &ValidatorFile) -> u64 {
     if file.slots_per_leader == 0 {
         bytes.extend(file.validators.iter().filter(|it| it.stake > 0).flat_map(|it| it.key.0));
     }
+    bytes.extend(bookers(file.validators.iter()));
     digest("kestrel turbine v4 leaders digest", &bytes)
+}
+
+/// What a digest covers of the validators that book their slots. Without any it is nothing, since digests are older than bookings.
+fn bookers<'a>(entries: impl Iterator<Item = &'a Validator>) -> Vec<u8> {
+    let keys = BTreeSet::from_iter(entries.filter(|it| it.books_slots).map(|it| it.key));
+    let mark = (!keys.is_empty()).then_some(b'B');
+    keys.into_iter().flat_map(|key| key.0).chain(mark).collect()
 }
 
 fn digest(context: &str, bytes: &[u8]) -> u64 {

@@ -41,6 +41,8 @@ pub struct Member {
     pub link_mbit: u32,
     /// Where it receives UDP in this epoch.
     pub address: SocketAddr,
+    /// Whether it [books its slots](Validator::books_slots) in this epoch.
+    pub books_slots: bool,
 }
 
 /// A checked validator set. A member's *rank* is its position when members are sorted by falling
@@ -83,18 +85,18 @@ impl Epoch {
         let mut ranked = Vec::from_iter(spec.entries());
         ranked.sort_by_key(|validator| (std::cmp::Reverse(validator.stake), validator.key));
         let max_block_bytes = spec.max_block_bytes.unwrap_or(usual_block_bytes);
-        let entries = ranked.iter().map(|it| (it.key, it.stake, it.link_mbit));
         let leaders = rota.list(&spec);
-        let short_digest = digests::of_epoch(max_block_bytes, entries, &leaders);
+        let short_digest = digests::of_epoch(max_block_bytes, &ranked, &leaders);
         let listed = ranked.iter().enumerate();
         let transport_keys =
             listed.filter_map(|(rank, it)| Some((rank, it.transport_key?))).collect();
         let members: Vec<_> = (ranked.into_iter())
-            .map(|&Validator { key, stake, address, link_mbit, .. }| Member {
+            .map(|&Validator { key, stake, address, link_mbit, books_slots, .. }| Member {
                 index: index_of(&key),
                 stake,
                 link_mbit,
                 address,
+                books_slots,
             })
             .collect();
         let mut ranks = vec![None; members.iter().map(|m| m.index.get() + 1).max().unwrap_or(0)];
@@ -246,12 +248,13 @@ impl Epoch {
         Some(&self.members[self.rank(validator)?])
     }
 
+    /// Whether `validator` is a member that [books its slots](Validator::books_slots).
+    pub fn books(&self, validator: ValidatorIndex) -> bool {
+        self.member(validator).is_some_and(|it| it.books_slots)
+    }
+
     /// The transport key of `validator`, whose key is `key`, if it is a member.
-    pub(crate) fn transport_key(
-        &self,
-        validator: ValidatorIndex,
-        key: PublicKey,
-    ) -> Option<PublicKey> {
+    pub fn transport_key(&self, validator: ValidatorIndex, key: PublicKey) -> Option<PublicKey> {
         Some(self.transport_keys.get(&self.rank(validator)?).copied().unwrap_or(key))
     }
 

@@ -80,6 +80,10 @@ pub enum BadCluster {
     TooMany(usize),
     #[error(transparent)]
     Entry(#[from] BadEntry),
+    #[error(
+        "{0} has `books_slots`, but no other member could book its slots; add a member, or remove `books_slots`"
+    )]
+    BooksAlone(PublicKey),
     #[error("the leader {0} is not a validator with stake")]
     UnknownLeader(PublicKey),
     #[error("`leaders` would give {0} two lanes of one slot; a validator may lead only one")]
@@ -468,6 +472,12 @@ impl Cluster {
         slot >= self.kept_from && self.epoch_of_slot(slot).spec().slots().contains(&slot)
     }
 
+    /// Whether a known epoch governs the true `slot`, and says that `key` books its slots (B1).
+    pub fn books(&self, slot: Slot, key: &PublicKey) -> bool {
+        self.governs_slot(slot)
+            && self.index_of(key).is_some_and(|it| self.epoch_of_slot(slot).books(it))
+    }
+
     /// Whether the epoch of `slot` has been forgotten.
     pub fn has_forgotten(&self, slot: Slot) -> bool {
         self.schedule.lanes().slot_of(slot) < self.kept_from
@@ -693,6 +703,10 @@ fn check(spec: &EpochSpec) -> Result<(), BadCluster> {
     let staked = BTreeSet::from_iter(staked.map(|validator| validator.key));
     if staked.is_empty() {
         return Err(BadCluster::NoStake);
+    } else if let Some(booker) = spec.validators.iter().find(|it| it.books_slots)
+        && spec.validators.iter().all(|it| it.key == booker.key)
+    {
+        return Err(BadCluster::BooksAlone(booker.key));
     }
     match spec.leaders.iter().find(|key| !staked.contains(key)) {
         Some(&key) => Err(BadCluster::UnknownLeader(key)),

@@ -35,17 +35,29 @@ pub struct Validator {
     /// 10 Gbit/s. See `journal/real-paths.md`.
     #[serde(default)]
     pub link_mbit: u32,
+    /// Whether it signs a slot only once the other validators have booked the slot for one of its processes (B1).
+    ///
+    /// Then no copy, spare or restored host signs a slot twice. It is off because such a validator cannot sign while
+    /// over a third of the others' stake is out of reach, which is wrong for a ledger that forks in a partition. Set it for
+    /// any validator that has a spare, or that can be slashed. See `journal/bookings.md`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub books_slots: bool,
 }
 
 impl Validator {
     /// An entry with one key, and with no limit on its link.
     pub fn new(key: PublicKey, stake: u64, address: SocketAddr) -> Self {
-        Self { key, transport_key: None, stake, address, link_mbit: 0 }
+        Self { key, transport_key: None, stake, address, link_mbit: 0, books_slots: false }
     }
 
     /// The key that authenticates its packets and signs its relay maps.
     pub fn transport_key(&self) -> PublicKey {
         self.transport_key.unwrap_or(self.key)
+    }
+
+    /// The byte that a digest and the wire have for it: 1 with a transport key, and 2 more if it books.
+    pub(crate) fn flags(&self) -> u8 {
+        u8::from(self.transport_key.is_some()) | u8::from(self.books_slots) << 1
     }
 }
 
@@ -127,6 +139,11 @@ impl EpochSpec {
         self.first_slot..=self.last_slot
     }
 
+    /// Whether any of its entries [books its slots](Validator::books_slots).
+    pub fn has_bookings(&self) -> bool {
+        self.validators.iter().any(|it| it.books_slots)
+    }
+
     /// Whether `other` is this epoch, whatever end it names. The addresses of the validator file's epoch do not
     /// count either: each node has its own, from its copy of the file and its lookups of host names.
     pub(super) fn is_same_as(&self, other: &Self) -> bool {
@@ -154,9 +171,11 @@ impl EpochSpec {
         let mut hasher = blake3::Hasher::new_derive_key("kestrel turbine v1 epoch");
         hasher.update(&end.0.to_le_bytes());
         hasher.update(&(self.validators.len() as u64).to_le_bytes());
-        for Validator { key, transport_key, stake, address, link_mbit } in &self.validators {
+        for validator in &self.validators {
+            let Validator { key, transport_key, stake, address, link_mbit, books_slots: _ } =
+                validator;
             hasher.update(&key.0).update(&stake.to_le_bytes()).update(&link_mbit.to_le_bytes());
-            hasher.update(address.to_string().as_bytes()).update(&[transport_key.is_some().into()]);
+            hasher.update(address.to_string().as_bytes()).update(&[validator.flags()]);
             transport_key.iter().for_each(|key| _ = hasher.update(&key.0));
         }
         self.leaders.iter().for_each(|key| _ = hasher.update(&key.0));

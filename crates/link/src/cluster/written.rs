@@ -21,6 +21,8 @@ struct Entry {
     address: SocketAddr,
     #[serde(default)]
     link_mbit: u32,
+    #[serde(default)]
+    books_slots: bool,
 }
 
 /// For `#[serde(deserialize_with)]`. Only the ratios of stakes matter. So unless all are whole numbers of 64 bits,
@@ -31,8 +33,8 @@ pub(super) fn validators<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<Valid
     let whole = amounts.iter().map(|it| it.whole.parse().ok().filter(|_| it.fraction.is_empty()));
     let stakes = whole.collect::<Option<_>>().unwrap_or_else(|| scaled(&amounts));
     let validators = entries.iter().zip(stakes).map(|(entry, stake)| {
-        let Entry { key, transport_key, address, link_mbit, stake: _ } = *entry;
-        Validator { key, transport_key, stake, address, link_mbit }
+        let Entry { key, transport_key, address, link_mbit, books_slots, stake: _ } = *entry;
+        Validator { key, transport_key, stake, address, link_mbit, books_slots }
     });
     Ok(validators.collect())
 }

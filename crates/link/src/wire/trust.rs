@@ -174,12 +174,14 @@ impl EpochPart {
         let max_block_bytes = max_block_bytes.map_or(u32::MAX, |bytes| bytes as u32);
         [self.number, self.count, max_block_bytes].into_iter().for_each(|it| out.put_u32_le(it));
         out.put_slice(&[validators.len() as u8, leaders.len() as u8]);
-        for Validator { key, transport_key, stake, address, link_mbit } in validators {
+        for validator @ Validator { key, transport_key, stake, address, link_mbit, .. } in
+            validators
+        {
             let address = address.to_string();
             out.put_slice(&key.0);
             out.put_u64_le(*stake);
             out.put_u32_le(*link_mbit);
-            out.put_slice(&[transport_key.is_some().into(), address.len() as u8]);
+            out.put_slice(&[validator.flags(), address.len() as u8]);
             transport_key.iter().for_each(|key| out.put_slice(&key.0));
             out.put_slice(address.as_bytes());
         }
@@ -203,14 +205,14 @@ impl EpochPart {
 fn read_validator(rest: &mut &[u8]) -> Option<Validator> {
     let key = PublicKey(array(rest)?);
     let (stake, link_mbit) = (rest.try_get_u64_le().ok()?, rest.try_get_u32_le().ok()?);
-    let [has_transport_key, address_len] = array(rest)?;
-    let transport_key = match has_transport_key {
-        0 => None,
-        1 => Some(PublicKey(array(rest)?)),
+    let [flags, address_len] = array(rest)?;
+    let transport_key = match flags {
+        0 | 2 => None,
+        1 | 3 => Some(PublicKey(array(rest)?)),
         _ => return None,
     };
     let text = str::from_utf8(rest.split_off(..usize::from(address_len))?).ok()?;
     // Each address has one spelling, so that each part has one encoding.
     let address = text.parse().ok().filter(|it: &std::net::SocketAddr| it.to_string() == text)?;
-    Some(Validator { key, transport_key, stake, address, link_mbit })
+    Some(Validator { key, transport_key, stake, address, link_mbit, books_slots: flags & 2 != 0 })
 }

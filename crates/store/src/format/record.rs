@@ -82,6 +82,9 @@ records! {
     19 Lost(segment: u32),
     /// A copy of an earlier frame, whose own record pages go back to the disk.
     20 Folded(copy: Folded),
+    /// An epoch of this frame has a validator that books. A release without bookings refuses the folder for this
+    /// record, where it would take the epoch's pages for damaged ones.
+    21 Bookings,
 }
 
 impl Record {

@@ -111,6 +111,7 @@ impl State {
             Record::Ends(ends) => ends.root.iter().for_each(|root| self.ends[root.slot] = ends),
             Record::Led(slots) => self.led = slots,
             Record::Lost(segment) => _ = self.lost.insert(segment),
+            Record::Bookings => {}
         }
     }
 
