@@ -209,11 +209,16 @@ impl Archiver {
                 stored.push(packed);
             }
         }
-        let records = self.records(&visit, note, before, &stored)?;
+        let (mut records, note) = self.records(&visit, note, before, &stored)?;
         let conclude = |writer: &Mutex<Writer>| -> Result<bool> {
             let mut has_changed = !records.is_empty();
             if has_changed {
-                writer.lock().append(records)?;
+                let mut writer = writer.lock();
+                // The writer may have rooted or mended earlier blocks since the note was made.
+                let linked = self.reader.shared.state.lock().earliest_linked;
+                let before_slot = note.before_slot.min(linked.unwrap_or(note.before_slot));
+                records.push(Record::Archived(Note { before_slot, ..note }.archived(before)));
+                writer.append(records)?;
             }
             for packed in stored {
                 has_changed |= self.remove_unless_damaged(packed, kept)?;
@@ -253,14 +258,15 @@ impl Archiver {
         }
     }
 
-    /// The records that the log lacks of these objects. They are returned only if the archive is still the right one.
+    /// The records that the log lacks of these objects, and the note to go with them. They are returned only if the
+    /// archive is still the right one.
     fn records(
         &self,
         visit: &Visit,
         mut note: Note,
         before: u32,
         stored: &[Packed],
-    ) -> Result<Vec<Record>> {
+    ) -> Result<(Vec<Record>, Note)> {
         let mut records = Vec::new();
         visit.check(note)?;
         for Packed { object, .. } in stored {
@@ -272,15 +278,16 @@ impl Archiver {
             }
         }
         if let Some(last) = note.last.filter(|_| !records.is_empty()) {
+            note.before_slot = self.first_local_slot(before)?;
             visit.write_receipt(last)?;
-            note.before_slot = self.first_local_slot(note.before_slot, before)?;
-            records.push(Record::Archived(note.archived(before)));
         }
-        Ok(records)
+        Ok((records, note))
     }
 
-    /// The slot after the rooted blocks, from `slot` on, that all end before this segment.
-    fn first_local_slot(&self, mut slot: Slot, before: u32) -> Result<Slot> {
+    /// The slot after the rooted blocks that all end before this segment. It may pass those that are linked meanwhile.
+    fn first_local_slot(&self, before: u32) -> Result<Slot> {
+        self.reader.shared.state.lock().earliest_linked = None;
+        let mut slot = self.reader.archived_before();
         loop {
             let links = self.reader.links(slot, Slot(u64::MAX), Want::First(256))?;
             match links.iter().take_while(|link| link.frame.segment < before).last() {

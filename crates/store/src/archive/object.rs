@@ -142,7 +142,7 @@ pub struct Note {
     pub archive: Option<ArchiveId>,
     /// The object that was written last, unless the archive has been adopted since.
     pub last: Option<ObjectId>,
-    /// Every rooted block before this slot had moved when this was written.
+    /// Every rooted block before this slot has moved.
     pub before_slot: Slot,
 }
 fields!(Note: archive, last, before_slot);

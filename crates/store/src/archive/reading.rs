@@ -175,8 +175,8 @@ impl Reader {
         self.with_tiers(Patience::ExactRanges)
     }
 
-    /// Every rooted block before this slot has moved to the archive, but for those that have been filled in
-    /// or mended since. It is 0 if none has.
+    /// Every rooted block before this slot has moved to the archive. It is 0 if none has. It falls when
+    /// an earlier block is rooted in a lagging lane, filled in or mended, until that has moved too.
     pub fn archived_before(&self) -> Slot {
         self.shared.note().before_slot
     }

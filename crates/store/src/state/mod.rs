@@ -10,6 +10,7 @@ use bytes::Bytes;
 use kestrel_protocol::{Dropped, Instructions, LedSlots};
 use kestrel_shred::{BlockId, BlockRef, Lanes, PerLane, PublicKey, SetId, Slot};
 
+use crate::archive::object::Note;
 use crate::format::checkpoint::Checkpoint;
 use crate::format::entry::{HAS_LATER_COPIES, Table};
 use crate::format::epoch::StoredEpoch;
@@ -45,6 +46,8 @@ pub struct State {
     /// The pages that no block or epoch claims, and that have not been given back to the disk.
     pub unclaimed: BTreeSet<Extent>,
     pub archived: Archived,
+    /// The earliest block that has been rooted or mended in the folder since the archiver last cleared this.
+    pub earliest_linked: Option<Slot>,
     /// The segments that any recovery has found absent or incomplete.
     pub lost: BTreeSet<u32>,
     pub index: Index,
@@ -195,6 +198,18 @@ impl State {
         self.index.insert(key, value);
         self.index.forget(Table::Evidence, key.slot, |it| rooted.sets.contains(&SetId(it.id)));
         self.index.forget(Table::Notes, key.slot, |_| true);
+        if rooted.link.frame.segment >= self.archived.before {
+            self.note_local_block(key.slot);
+        }
+    }
+
+    /// A lagging lane, filling in and mending all put rooted blocks in the folder behind those that have moved.
+    fn note_local_block(&mut self, slot: Slot) {
+        self.earliest_linked = Some(self.earliest_linked.map_or(slot, |it| it.min(slot)));
+        let note = Note::of(&self.archived);
+        if slot < note.before_slot {
+            self.archived = Note { before_slot: slot, ..note }.archived(self.archived.before);
+        }
     }
 
     /// Makes a checkpoint due, which covers the segments before `segment`.

@@ -11,12 +11,12 @@ use crate::blocks::{Block, SET, apply, chain, note, prune, root, store_rooted};
 use crate::faults::steps_of;
 use crate::folders::Frail;
 
-fn three_lanes() -> Frail {
+pub fn three_lanes() -> Frail {
     Frail::with_lanes(Lanes::new(3).unwrap())
 }
 
 /// The chain of one of three lanes, with a block in each of so many slots.
-fn lane(lane: u64, slots: u64, len: usize) -> Vec<Block> {
+pub fn lane(lane: u64, slots: u64, len: usize) -> Vec<Block> {
     chain((0..slots).map(|slot| 3 * slot + lane), None, len)
 }
 

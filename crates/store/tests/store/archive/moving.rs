@@ -2,10 +2,11 @@
 
 use std::io;
 use std::ops::Range;
-use std::sync::{Arc, Once};
+use std::sync::{Arc, Mutex, Once};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use kestrel_protocol::Write;
 use kestrel_store::{Archive, DiskSpace, Error};
 use kestrel_testkit::{ArchiveFault, FrailArchive, FrailDisk};
 
@@ -412,4 +413,67 @@ fn a_segment_that_may_not_be_opened_holds_up_no_later_one() {
     (0..100).for_each(|_| _ = rig.archiver.step());
     rig.frail.disk.machine().forbidden = None;
     assert!(rig.local_bytes() <= LIMIT, "over the limit, with {} objects", rig.objects().len());
+}
+
+#[track_caller]
+fn assert_has_moved_all_before_its_slot(rig: &Rig, blocks: &[Block]) {
+    // A restart empties the cache, from which a block that has moved would still be read.
+    let (before, restarted) = (rig.reader.archived_before(), rig.restart_on(rig.frail.image()));
+    assert_eq!(restarted.reader.archived_before(), before);
+    let local = blocks.iter().filter(|it| it.info.block.slot < before && restarted.is_local(it));
+    assert_eq!(Vec::from_iter(local.map(|it| it.info.block.slot)), []);
+}
+
+// Bug 1641.
+#[test]
+fn the_slot_of_the_archive_passes_no_block_of_a_lagging_lane_even_if_that_is_rooted_during_a_move()
+{
+    for is_during_move in [false, true] {
+        let (busy, late) = (crate::lanes::lane(0, 40, 3 * SET), crate::lanes::lane(1, 1, 100));
+        let mut rig = Rig::on(crate::lanes::three_lanes(), &FrailArchive::new(1), LIMIT);
+        rig.root(&busy[..20]);
+        if is_during_move {
+            let (archive, slot) = (rig.archive.clone(), Arc::new(Mutex::new(None)));
+            let (store, late) = (slot.clone(), late.clone());
+            let root_late = move |name: &str, is_written: bool| {
+                if is_written && name.ends_with(".receipt") {
+                    store_rooted(store.lock().unwrap().as_mut().unwrap(), &late);
+                }
+            };
+            let mut frail = Frail::open(rig.frail.image());
+            let archiver = frail.store.archive_to(Arc::new(Hooked(archive, root_late)), LIMIT);
+            *slot.lock().unwrap() = Some(frail.store);
+            assert!(archiver.step().unwrap());
+            rig = rig.restart_on(frail.disk.machine().image.clone());
+        } else {
+            rig.settle();
+            assert!(rig.reader.archived_before() > late[0].info.block.slot);
+            rig.root(&late);
+        }
+        assert!(
+            rig.restart_on(rig.frail.image()).is_local(&late[0])
+                && !rig.restart_on(rig.frail.image()).is_local(&busy[1])
+        );
+        assert_has_moved_all_before_its_slot(&rig, &late);
+        rig.root(&busy[20..]);
+        rig.settle();
+        assert!(rig.reader.archived_before() > busy[20].info.block.slot);
+        assert_has_moved_all_before_its_slot(&rig, &[busy, late].concat());
+    }
+}
+
+// Bug 1641.
+#[test]
+fn the_slot_of_the_archive_passes_no_block_that_is_filled_in_or_mended() {
+    let (blocks, mut rig) = (history(), Rig::holding(&[]));
+    let start = Write::Start(vec![blocks[1].info.block]);
+    apply(&mut rig.frail.store, &[blocks[1].writes(), vec![start]].concat());
+    rig.root(&blocks[2..]);
+    rig.settle();
+    for block in [&blocks[5], &blocks[0]] {
+        assert!(rig.reader.archived_before() > block.info.block.slot);
+        apply(&mut rig.frail.store, &block.writes());
+        assert!(rig.restart_on(rig.frail.image()).is_local(block));
+        assert_has_moved_all_before_its_slot(&rig, &blocks);
+    }
 }
