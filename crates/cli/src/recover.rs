@@ -19,11 +19,16 @@ pub struct Args {
     /// The node's config, which names the folder and the archive.
     #[arg(long, value_name = "FILE", env = "KESTREL_CONFIG")]
     config: PathBuf,
+    /// Look for no damage in the history that a sound checkpoint covers, which would read the whole archive.
+    /// This is enough to correct a validator file.
+    #[arg(long)]
+    quick: bool,
 }
 
 pub fn run(args: Args) -> Outcome {
     let config = NodeFile::read(&args.config)?.node()?;
-    let report = Node::recover(&config, crate::progress::lines("read", "segments"))?;
+    let recover = if args.quick { Node::recover_quickly } else { Node::recover };
+    let report = recover(&config, crate::progress::lines("read", "segments"))?;
     warn_of_losses(&report);
     let root = report.root.map_or("genesis".into(), |root| config.cluster.lanes().show_block(root));
     confirm!(

@@ -104,6 +104,21 @@ impl Node {
         config: &Config,
         progress: impl FnMut(usize, usize),
     ) -> Result<RecoveryReport, StartError> {
+        Ok(Self::open_recovery(config)?.run(progress)?)
+    }
+
+    /// Like [`recover`](Self::recover), but looks for no damage in the history that a sound checkpoint covers,
+    /// which would read the whole archive. This is enough to have a folder accept a corrected validator file.
+    pub fn recover_quickly(
+        config: &Config,
+        progress: impl FnMut(usize, usize),
+    ) -> Result<RecoveryReport, StartError> {
+        let mut recovery = Self::open_recovery(config)?;
+        recovery.trust_checkpoint();
+        Ok(recovery.run(progress)?)
+    }
+
+    fn open_recovery(config: &Config) -> Result<Recovery, StartError> {
         if config.disk.is_none() {
             crate::mark_if_copied(config.folder()?);
         }
@@ -113,7 +128,7 @@ impl Node {
             recovery.set_archive(history.archive.clone())?;
             recovery.set_local_limit(history.local_limit_bytes);
         }
-        Ok(recovery.run(progress)?)
+        Ok(recovery)
     }
 
     /// A handle for one lane of the same node, as [`Transport::lane`] gives. Its blocks, forks, rooted chain and

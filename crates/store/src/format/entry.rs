@@ -20,8 +20,8 @@ pub enum Table {
     Proofs,
     /// The keys of `Proofs` with no value, so that a start reads no proof.
     Accused,
-    /// By a segment's number in place of a slot, with an id of zeros: its object in the archive. With
-    /// [`HAS_LATER_COPIES`], and no value: that some block in it has an earlier copy.
+    /// By a segment's number in place of a slot, with an id of zeros: its object in the archive. An entry with
+    /// another id has no value, and is ignored.
     Segments,
 }
 
@@ -50,9 +50,6 @@ impl Table {
     }
 }
 via!(Table, u8, |it| *it as u8, |number| Self::ALL.get(usize::from(number)).copied());
-
-/// See [`Table::Segments`].
-pub const HAS_LATER_COPIES: [u8; 32] = [1; 32];
 
 /// In [`Table::Segments`], the slot of the entries whose values are the first and the last of a run of lost segments.
 pub const LOST_RUNS: Slot = Slot(u64::MAX);

@@ -1,15 +1,15 @@
 //! Rebuilding a folder whose parts disagree, from whatever its files and its archive still say.
 //!
-//! A recovery takes [stock] of every source, and then [replays](replay) the log: from the checkpoint if nothing
-//! before that can add to it, and otherwise from the first segment. It writes a checkpoint after each segment, so a run that
+//! A recovery takes [stock] of every source, and then [replays](replay) the log: from the checkpoint, and from the first
+//! segment if anything before that is lost or [damaged](damage). It writes a checkpoint after each segment, so a run that
 //! is interrupted loses little work. It removes the checkpoint and the index that it found only once the log says all
 //! that they did. Until then, the head keeps a node from starting. Last, it [imports](import) the blocks of other copies.
 
 mod complete;
+mod damage;
 mod evidence;
 mod freed;
 mod import;
-mod later_copies;
 mod lineage;
 mod merge;
 mod replay;
@@ -75,6 +75,7 @@ pub struct Recovery {
     stock: Stock,
     lock: Lock,
     adopts: bool,
+    is_quick: bool,
     local_limit: u64,
 }
 
@@ -86,6 +87,7 @@ impl Recovery {
             lock: folder.lock()?,
             stock: Stock::of(folder)?,
             adopts: false,
+            is_quick: false,
             local_limit: u64::MAX,
         })
     }
@@ -112,6 +114,12 @@ impl Recovery {
     /// folder have left in the archive. By default they stay in the folder until the disk is full.
     pub fn set_local_limit(&mut self, bytes: u64) {
         self.local_limit = bytes;
+    }
+
+    /// Has the recovery look for no damage in the segments that a sound checkpoint covers. It then reads little of
+    /// the archive, but does not replace a damaged block with an earlier copy.
+    pub fn trust_checkpoint(&mut self) {
+        self.is_quick = true;
     }
 
     /// Whether the disk has room to repeat the checkpoint and the index in the log, and to write both anew.
@@ -145,15 +153,17 @@ impl Recovery {
         {
             return Err(error);
         }
-        let Self { stock, lock, adopts, local_limit } = self;
+        let Self { stock, lock, adopts, is_quick, local_limit } = self;
         let skipped = stock.skipped_by(&plan);
-        let could_read_more = plan.base.segment > 0 && stock.reaches_all()?;
+        let could_read_more =
+            !is_quick && plan.base.segment > 0 && !stock.is_rereading() && stock.reaches_all()?;
         let mut work = Rebuild::new(stock, lock, &plan, adopts);
         let mut offer = work.run(plan, adopts, &mut progress)?;
         // The objects that were skipped may have earlier copies of what is lost. If one of them is lost, others may be damaged.
         let first_lost = work.reader.shared.state.lock().lost.first().copied();
         let has_skipped_loss = first_lost.is_some_and(|it| it < skipped)
-            || could_read_more && later_copies::any_is_damaged(&work.reader)?;
+            || could_read_more
+                && damage::is_anywhere(&work.reader, work.stock.objects.as_ref(), &mut progress)?;
         if has_skipped_loss || first_lost.is_some() && skipped > 0 {
             work.stock = work.stock.taken_again()?;
             if has_skipped_loss || work.stock.base()?.segment == 0 {

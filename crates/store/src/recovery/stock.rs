@@ -99,11 +99,15 @@ impl Stock {
         Ok(checkpoint.and_then(|it| last_move(&it.records)).unwrap_or_default())
     }
 
-    /// How many segments a plan takes on trust, unless none of those is in the archive. A run that has put the
-    /// checkpoint aside began with the first segment.
+    /// Whether an interrupted run has put the checkpoint aside, and so began with the first segment.
+    pub fn is_rereading(&self) -> bool {
+        self.old.is_some()
+    }
+
+    /// How many segments a plan takes on trust, unless none of those is in the archive.
     pub fn skipped_by(&self, plan: &Plan) -> u32 {
         let skips_objects =
-            self.old.is_none() && (0..plan.base.segment).any(|it| self.is_listed(it));
+            !self.is_rereading() && (0..plan.base.segment).any(|it| self.is_listed(it));
         if skips_objects { plan.base.segment } else { 0 }
     }
 

@@ -12,7 +12,7 @@ use kestrel_shred::{BlockId, BlockRef, Lanes, PerLane, PublicKey, SetId, Slot};
 
 use crate::archive::object::Note;
 use crate::format::checkpoint::Checkpoint;
-use crate::format::entry::{HAS_LATER_COPIES, Table};
+use crate::format::entry::Table;
 use crate::format::epoch::StoredEpoch;
 use crate::format::record::{Archived, Ends, Fork, Link, Manifest, Record};
 use crate::format::segment::{Extent, Position};
@@ -71,12 +71,6 @@ impl State {
             Record::Unclaimed(pages) => _ = self.unclaimed.insert(pages),
             Record::Folded(copy) => self.unclaimed.extend(copy.pages(frame.segment)),
             Record::Block(manifest) => {
-                let block = manifest.info.block;
-                if self.forks.contains_key(&block)
-                    || self.dropped.iter().any(|(_, what)| what.block() == Some(block))
-                {
-                    self.note_later_copy(frame);
-                }
                 let fork = self.claim(frame, &manifest);
                 self.add_fork(fork);
             }
@@ -151,18 +145,11 @@ impl State {
 
     /// The replaced sets of a rooted block keep their pages, which may be bad ones.
     fn mend(&mut self, frame: Position, manifest: &Manifest) {
-        self.note_later_copy(frame);
         let mut mended = self.claim(frame, manifest);
         let Some(old) = self.take_fork(manifest.info.block) else { return self.link(&mended) };
         let extents = BTreeSet::from_iter(mended.extents.into_iter().chain(old.extents));
         mended.extents = Vec::from_iter(extents);
         self.add_fork(mended);
-    }
-
-    /// Has a recovery read the blocks of this frame's segment, since it could make up for damage to one of them.
-    fn note_later_copy(&mut self, frame: Position) {
-        let key = Table::Segments.key(Slot(frame.segment.into()), HAS_LATER_COPIES);
-        self.index.insert(key, Bytes::new());
     }
 
     fn add_fork(&mut self, fork: Fork) {

@@ -7,7 +7,6 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use fastrand::Rng;
 use kestrel_protocol::{Instructions, Recovered, Term, Write};
 use kestrel_shred::{BlockRef, Slot};
@@ -26,16 +25,6 @@ pub struct Site {
     pub archive: FrailArchive,
     /// Whether the operator accepts the archive, whatever it holds.
     pub adopts: bool,
-}
-
-/// Whether an object is cut short or has a bad sector, which only reading it shows.
-fn has_damage(archive: &FrailArchive) -> bool {
-    let shelf = archive.shelf();
-    let is_cut = |(name, bytes): (&String, &Bytes)| {
-        !name.contains('.')
-            && name.split('-').nth(1).is_some_and(|len| bytes.len() < len.parse().unwrap())
-    };
-    !shelf.bad_sectors.is_empty() || shelf.objects.iter().any(is_cut)
 }
 
 impl Clone for Site {
@@ -260,12 +249,8 @@ fn check_recovery(site: &Site, script: &Script, random: &mut Rng) -> Holding {
         false => steps[step].clone(),
     };
     let resumed = Site { image, ..site.clone() }.recover().0;
-    // Only an adoption reads the objects that a sound checkpoint covers, and so makes up for damage to them.
-    let accepted = match has_damage(&site.archive) && !site.adopts {
-        true => Site { adopts: true, ..resumed.clone() }.recover().0,
-        false => resumed.clone(),
-    };
-    let again = Site { image: without_caches(accepted.image.clone()), ..accepted }.recover().0;
+    let again =
+        Site { image: without_caches(resumed.image.clone()), ..resumed.clone() }.recover().0;
     let [resumed, again] = [resumed, again].map(|it| it.holding(script));
     resumed.assert_includes(&holding, script);
     holding.assert_includes(&resumed, script);
@@ -348,13 +333,6 @@ fn a_recovery_takes_an_earlier_copy_from_the_folder_itself() {
 fn a_new_file_of_the_index_replaces_none_that_is_in_use() {
     search(106..107);
     search(702..703);
-}
-
-// Bug 1564.
-#[test]
-#[should_panic(expected = "lacks rooted blocks: [BlockRef { slot: Slot(1),")]
-fn an_early_root_stays_rooted_although_a_later_block_of_the_chain_is_in_no_source() {
-    search(1261..1262);
 }
 
 // Bug 1565.

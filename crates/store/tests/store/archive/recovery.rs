@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use kestrel_protocol::{Dropped, StoreReader, Write};
-use kestrel_shred::{Lane, Slot};
+use kestrel_shred::{BlockRef, Lane, Slot};
 use kestrel_store::{Error, Recovery};
 use kestrel_testkit::{FrailArchive, FrailDisk, Image, flipped};
 
@@ -311,6 +311,25 @@ fn a_backup_that_was_given_a_later_start_gets_the_final_blocks_behind_the_gap() 
     assert_eq!(found.reader.root(), Some(blocks[39].info.block));
 }
 
+// The limit that was bug 1564.
+#[test]
+fn final_blocks_before_one_that_is_in_no_source_are_held_and_are_rooted_once_that_has_come() {
+    let (blocks, mut original) = (history(), Rig::holding(&[]));
+    let mut restored = original.restart();
+    original.root(&blocks[..30]);
+    original.settle();
+    let start = vec![Write::Start(vec![blocks[39].info.block])];
+    apply(&mut restored.frail.store, &[blocks[39].writes(), start].concat());
+    let mut found = recovered(&restored);
+    let held = found.reader.forks().len();
+    assert!(held >= 15 && found.reader.start(Lane(0)) == Some(blocks[39].info));
+    found.assert_reads(&blocks[..held]);
+    blocks[held..39].iter().rev().for_each(|it| apply(&mut found.frail.store, &it.writes()));
+    let extend = |it: &Block| apply(&mut found.frail.store, &[Write::Extend(it.info.block)]);
+    blocks[..held].iter().rev().for_each(extend);
+    assert_eq!(found.reader.walk_chain(Slot(0)).flatten().count(), blocks.len());
+}
+
 // Bug 1134.
 #[test]
 fn a_pruned_fork_does_not_come_back_damaged_if_the_record_of_that_is_lost() {
@@ -495,5 +514,36 @@ fn a_copy_that_was_archived_and_then_pruned_makes_up_for_a_later_one() {
         let found = rig.restart_on(recover_with(&rig, &rig.archive, |_| true).unwrap());
         found.assert_reads(&blocks[..20]);
         recovered(&found).assert_reads(&blocks[..20]);
+    }
+}
+
+// Bug 1137.
+#[test]
+fn only_a_recovery_that_trusts_the_checkpoint_misses_an_earlier_copy_that_the_index_knows_nothing_of()
+ {
+    let (blocks, mut rig) = (history(), Rig::holding(&[]));
+    blocks[..20].iter().for_each(|it| apply(&mut rig.frail.store, &it.writes()));
+    rig.settle();
+    // These make the store forget that it has ever had the first blocks.
+    let later = |it| Dropped::Pruned(BlockRef { slot: Slot(100 + it), ..blocks[0].info.block });
+    let later = Write::Drop((0..Dropped::KEPT as u64).map(later).collect());
+    apply(&mut rig.frail.store, &[prune(&blocks[..20]), later]);
+    rig.root(&blocks[..20]);
+    rig.settle();
+    let (_, set) = rig.reader.with_archive().locate(blocks[1].info.block).unwrap().remove(0);
+    let number = number_of(&rig, &blocks[1]);
+    let name = rig.objects().into_iter().find(|it| it.contains(&number)).unwrap();
+    let harmed = flipped(&rig.archive.shelf().objects[&name], set.start as usize);
+    rig.archive.shelf().objects.insert(name, harmed);
+    for trusts in [true, false] {
+        let disk = FrailDisk::new(rig.frail.image());
+        let mut recovery = Recovery::open(Arc::new(disk.clone()), DATA.as_ref()).unwrap();
+        recovery.set_archive(Arc::new(rig.archive.clone())).unwrap();
+        if trusts {
+            recovery.trust_checkpoint();
+        }
+        recovery.run(|_, _| ()).unwrap();
+        let image = disk.machine().image.after_power_cut(0);
+        assert_eq!(rig.restart_on(image).read(&blocks[1]).is_err(), trusts);
     }
 }
