@@ -108,6 +108,8 @@ pub struct NetworkStats {
     /// The datagrams that the kernel dropped because the receive buffer was full. With GRO this is
     /// an estimate, since the kernel counts only batches. Only Linux reports this.
     pub socket_drops: u64,
+    /// Datagrams that the kernel dropped although the receive buffer had room, as it does for a wrong checksum.
+    pub socket_discards: u64,
     /// Datagrams not sent, since the send queue or the send buffer stayed full.
     pub send_drops: u64,
     /// Datagrams that the kernel refused, as when there is no route or a firewall forbids it.

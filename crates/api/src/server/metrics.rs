@@ -29,6 +29,11 @@ pub(super) fn counts(stats: &Stats) -> impl Iterator<Item = (&'static str, &'sta
             "Datagrams lost to a full receive buffer; an estimate with GRO.",
             network.socket_drops,
         ),
+        (
+            "socket_discards",
+            "Datagrams dropped with room to spare, as for a wrong checksum.",
+            network.socket_discards,
+        ),
         ("send_drops", "Datagrams lost to a full send queue or buffer.", network.send_drops),
         ("send_errors", "Datagrams that the kernel refused to send.", network.send_errors),
         ("disk_failed_writes", "Writes to the store that failed.", disk.failed_writes),

@@ -149,6 +149,7 @@ impl Host for Machine {
             packets_received: stats.network.packets_received + junk.packets,
             bytes_received: stats.network.bytes_received + junk.bytes,
             socket_drops: self.listener.socket.overflows(),
+            socket_discards: self.listener.socket.discards(),
             receive_buffer_bytes: self.listener.socket.receive_buffer_bytes(),
             flooded: self.readers.is_filtering(),
             slow_link: self.link_watch.is_slow(),

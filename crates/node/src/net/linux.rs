@@ -12,6 +12,7 @@ use socket2::{Domain, SockAddr, SockRef, Type};
 
 use crate::net::linux_controls::{Controls, JOINED, SEGMENT};
 use crate::net::message::{BATCH, Ends, GsoBatch, RecvMeta};
+use crate::net::overflows::Buffer;
 
 /// The arguments of one `recvmmsg` or `sendmmsg` call.
 struct Headers {
@@ -161,23 +162,25 @@ pub fn claim_arrivals(receiver: &UdpSocket) -> io::Result<()> {
     is_set.then_some(()).ok_or_else(io::Error::last_os_error)
 }
 
-/// How many datagrams or GRO batches the kernel has dropped because the receive buffer was full.
-pub fn overflows(socket: &UdpSocket) -> u32 {
-    memory_info(socket, libc::SK_MEMINFO_DROPS)
+/// How full the receive buffer is, and how much has been dropped.
+pub(super) fn receive_buffer(socket: &UdpSocket) -> Buffer {
+    let items = [libc::SK_MEMINFO_DROPS, libc::SK_MEMINFO_RMEM_ALLOC, libc::SK_MEMINFO_RCVBUF];
+    let [drops, used_bytes, bytes] = memory_info(socket, items);
+    Buffer { drops, used_bytes, bytes }
 }
 
 /// The memory of the socket's datagrams that have not yet left the machine. It is more than their length.
 pub fn queued_bytes(socket: &UdpSocket) -> usize {
-    memory_info(socket, libc::SK_MEMINFO_WMEM_ALLOC) as usize
+    memory_info(socket, [libc::SK_MEMINFO_WMEM_ALLOC])[0] as usize
 }
 
-fn memory_info(socket: &UdpSocket, item: c_int) -> u32 {
+fn memory_info<const N: usize>(socket: &UdpSocket, items: [c_int; N]) -> [u32; N] {
     let mut info = [0_u32; libc::SK_MEMINFO_DROPS as usize + 1];
     let (fd, mut len) = (socket.as_raw_fd(), size_of_val(&info) as libc::socklen_t);
     let out = info.as_mut_ptr().cast();
     // SAFETY: the kernel writes at most `len` bytes, which `info` holds. If it fails, none.
     unsafe { libc::getsockopt(fd, libc::SOL_SOCKET, libc::SO_MEMINFO, out, &mut len) };
-    info[item as usize]
+    items.map(|item| info[item as usize])
 }
 
 fn set_option<T>(socket: &UdpSocket, level: c_int, name: c_int, value: T) -> bool {

@@ -5,6 +5,7 @@ use std::io;
 use std::net::UdpSocket;
 
 use crate::net::message::{Ends, GsoBatch, RecvMeta};
+use crate::net::overflows::Buffer;
 
 pub fn receive<'a>(
     socket: &UdpSocket,
@@ -48,6 +49,6 @@ pub fn queued_bytes(_: &UdpSocket) -> usize {
     0
 }
 
-pub fn overflows(_: &UdpSocket) -> u32 {
-    0
+pub(super) fn receive_buffer(_: &UdpSocket) -> Buffer {
+    Buffer::default()
 }

@@ -4,7 +4,7 @@ use std::io;
 use std::net::{SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use kestrel_protocol::Unresolved;
@@ -114,13 +114,14 @@ impl Socket {
     /// them. There may be none.
     pub fn receive(&self, inbox: &mut Inbox) {
         inbox.metas.clear();
+        drop(self.look_at_drops());
         let buffers = inbox.buffers.chunks_mut(RECV_BUFFER_BYTES);
         // An error only says that nothing is waiting, or that an earlier datagram bounced.
         let _ = os::receive(&self.udp, buffers, &mut inbox.metas);
         if !inbox.metas.is_empty() {
             let datagrams = inbox.metas.iter().map(RecvMeta::datagrams).sum();
             let mut overflows = self.overflows.lock().expect("no holder panics");
-            overflows.weigh(os::overflows(&self.udp), datagrams, inbox.metas.len());
+            overflows.weigh(datagrams, inbox.metas.len());
         }
     }
 
@@ -172,7 +173,19 @@ impl Socket {
     /// How many datagrams the kernel has dropped because the receive buffer was full. With GRO it is estimated from
     /// the batches that were received. It is 0 on systems that do not report drops.
     pub fn overflows(&self) -> u64 {
-        self.overflows.lock().expect("no holder panics").datagrams(os::overflows(&self.udp))
+        self.look_at_drops().datagrams()
+    }
+
+    /// How many datagrams the kernel has dropped although there was room, as it does for a wrong checksum.
+    pub fn discards(&self) -> u64 {
+        self.look_at_drops().discards
+    }
+
+    /// The kernel is asked under the lock, so that several readers see its count only rise.
+    fn look_at_drops(&self) -> MutexGuard<'_, Overflows> {
+        let mut overflows = self.overflows.lock().expect("no holder panics");
+        overflows.look(os::receive_buffer(&self.udp));
+        overflows
     }
 }
 

@@ -68,3 +68,17 @@ fn every_datagram_of_a_dropped_gro_batch_is_counted() {
     }
     assert!(lost > 0);
 }
+
+// Bug 2001. A filter raises the same count as a wrong checksum does, and needs no privilege.
+#[cfg(target_os = "linux")]
+#[test]
+fn datagrams_that_the_kernel_drops_with_room_to_spare_are_no_overflow() {
+    let (sender, receiver) =
+        (bind("127.0.0.1:0", 1 << 20, true), bind("127.0.0.1:0", 1 << 20, true));
+    let drop_all = socket2::SockFilter::new((libc::BPF_RET | libc::BPF_K) as u16, 0, 0, 0);
+    socket2::SockRef::from(&receiver).attach_filter(&[drop_all]).unwrap();
+    let batch =
+        GsoBatch { to: receiver.address(), from: None, bytes: &[0; 1000], datagram_len: 1000 };
+    assert_eq!(sender.send(&[batch; 50]).unwrap(), 50);
+    assert_eq!((receiver.overflows(), receiver.discards()), (0, 50));
+}
