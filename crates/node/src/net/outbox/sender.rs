@@ -28,12 +28,17 @@ fn add(counter: &AtomicU64, amount: usize) {
     counter.fetch_add(amount as u64, Relaxed);
 }
 
+/// The system call. Tests bring their own, since a socket on loopback is never full.
+pub(super) trait Call: Fn(&Socket, &[GsoBatch]) -> io::Result<usize> {}
+
+impl<F: Fn(&Socket, &[GsoBatch]) -> io::Result<usize>> Call for F {}
+
 /// The part of a pile that is still to be sent.
 #[derive(Clone, Copy)]
 pub(super) struct Unsent {
     pub(super) start: usize,
     pub(super) end: usize,
-    /// How many datagrams of the first batch have been sent. Only without GSO can that be some of them.
+    /// How many datagrams of the first batch have been sent, if they left one by one.
     pub(super) skipped: usize,
 }
 
@@ -74,8 +79,12 @@ impl Sender {
 
     /// Sends until nothing is `unsent`, or the socket buffer is full. Returns whether anything was sent or refused.
     pub(super) fn send(&mut self, pile: &Pile, unsent: &mut Unsent) -> bool {
+        self.send_by(&Socket::send, pile, unsent)
+    }
+
+    pub(super) fn send_by(&mut self, call: &impl Call, pile: &Pile, unsent: &mut Unsent) -> bool {
         let mut has_moved = false;
-        while let datagrams @ 1.. = self.send_some(pile, *unsent) {
+        while let datagrams @ 1.. = self.send_some(call, pile, *unsent) {
             unsent.advance(pile, datagrams);
             has_moved = true;
         }
@@ -87,19 +96,21 @@ impl Sender {
         add(&self.counters.dropped, datagrams - unsent.skipped);
     }
 
-    fn send_some(&mut self, pile: &Pile, unsent: Unsent) -> usize {
-        let mut staged = ArrayVec::<_, BATCH>::new();
+    fn send_some(&mut self, call: &impl Call, pile: &Pile, unsent: Unsent) -> usize {
+        let (mut staged, mut skipped) = (ArrayVec::<_, BATCH>::new(), unsent.skipped);
         self.staging.clear();
         for batch in unsent.batches(pile) {
-            let messages = if self.socket.has_gso() { 1 } else { batch.datagrams };
+            let datagrams = batch.datagrams - std::mem::take(&mut skipped);
+            let messages = if self.socket.has_gso() { 1 } else { datagrams };
             if self.staging.len() >= STAGED_BYTES || messages > staged.remaining_capacity() {
                 break;
             }
-            let (start, len) = (self.staging.len(), batch.bytes() / messages);
             pile.write_to(batch, &mut self.staging);
+            let bytes = datagrams * batch.datagram_len;
+            let (start, len) = (self.staging.len() - bytes, bytes / messages);
             staged.extend((0..messages).map(|nth| (batch, start + nth * len, len)));
         }
-        let messages = staged[unsent.skipped..].iter().map(|&(batch, start, len)| GsoBatch {
+        let messages = staged.iter().map(|&(batch, start, len)| GsoBatch {
             to: self.socket.route(pile.ends(batch).peer),
             from: pile.ends(batch).own,
             bytes: &self.staging[start..][..len],
@@ -108,10 +119,13 @@ impl Sender {
         let messages = ArrayVec::<_, BATCH>::from_iter(messages);
         let (mut left, mut done) = (&messages[..], 0);
         while let Some(first) = left.first() {
-            let (batches, datagrams) = match self.socket.send(left) {
+            let (batches, datagrams) = match call(&self.socket, left) {
                 Ok(sent) => (sent, self.count(&left[..sent])),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => break,
-                Err(error) => (1, self.send_singly(first, &error)),
+                Err(error) => match self.send_singly(call, first, &error) {
+                    some if some < first.datagrams() => return done + some,
+                    all => (1, all),
+                },
             };
             (left, done) = (&left[batches..], done + datagrams);
         }
@@ -124,10 +138,26 @@ impl Sender {
     /// That refusal is not remembered. A route changes, and one forged ICMP message can narrow it,
     /// so the next batch is offered whole again, at the cost of one system call. Only `EIO` is
     /// remembered: with it Linux says that the device cannot offload checksums, or uses IPsec.
-    pub(super) fn send_singly(&self, refused: &GsoBatch, error: &io::Error) -> usize {
+    ///
+    /// Returns how many were sent or refused. The others have met a full buffer, and must be offered again.
+    pub(super) fn send_singly(
+        &self,
+        call: &impl Call,
+        refused: &GsoBatch,
+        error: &io::Error,
+    ) -> usize {
         let singles = refused.bytes.chunks(refused.datagram_len.max(1));
         let singles = Vec::from_iter(singles.map(|bytes| GsoBatch { bytes, ..*refused }));
-        let sent = self.count(&singles[..self.socket.send(&singles).unwrap_or(0)]);
+        let (mut sent, mut is_full) = (0, false);
+        while sent < singles.len() {
+            match call(&self.socket, &singles[sent..]) {
+                Ok(more) => sent += self.count(&singles[sent..][..more]),
+                Err(error) => {
+                    is_full = error.kind() == ErrorKind::WouldBlock;
+                    break;
+                }
+            }
+        }
         if sent > 1 && error.raw_os_error() == Some(libc::EIO) {
             if self.socket.end_gso() {
                 tracing::warn!(
@@ -143,8 +173,9 @@ impl Sender {
                 tracing::warn!(%peer, %error, refusals, "a route refuses GSO; is its MTU too small?");
             }
         }
-        add(&self.counters.errors, refused.datagrams() - sent);
-        refused.datagrams()
+        let errors = if is_full { 0 } else { refused.datagrams() - sent };
+        add(&self.counters.errors, errors);
+        sent + errors
     }
 
     fn count(&self, sent: &[GsoBatch]) -> usize {

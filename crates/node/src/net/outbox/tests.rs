@@ -153,10 +153,34 @@ fn a_device_that_refuses_gso_ends_it_and_a_narrow_route_does_not() {
         let (peer, sender) = (bind(), Sender::new(bind().into()));
         let had_gso = sender.socket.has_gso();
         let batch = GsoBatch { to: peer.address(), from: None, bytes: &[1, 2, 3], datagram_len: 1 };
-        sender.send_singly(&batch, &std::io::Error::from_raw_os_error(errno));
+        sender.send_singly(&Socket::send, &batch, &std::io::Error::from_raw_os_error(errno));
         assert_eq!(receive(&peer, 3).concat(), [1, 2, 3]);
         assert_eq!(sender.socket.has_gso(), had_gso && keeps_gso);
     }
+}
+
+// Bug 2023.
+#[test]
+fn the_rest_of_a_refused_batch_waits_for_room_and_every_datagram_arrives_once() {
+    let (peer, mut open) = (bind(), OpenPile::default());
+    let to = Destination::Address(Ends { peer: peer.address(), own: None });
+    (0..100).for_each(|nth| open.push(to, Datagrams::Raw(vec![nth].into())));
+    let room = std::cell::Cell::new(0);
+    let kernel = |socket: &Socket, batches: &[GsoBatch]| {
+        let lone = batches.iter().take_while(|it| it.datagrams() == 1).count();
+        match (lone, room.get()) {
+            (0, _) => Err(std::io::Error::from_raw_os_error(libc::EINVAL)),
+            (_, 0) => Err(std::io::ErrorKind::WouldBlock.into()),
+            (_, left) => socket.send(&batches[..lone.min(left)]).inspect(|it| room.set(left - it)),
+        }
+    };
+    let (mut sender, mut unsent) = (Sender::new(bind().into()), Unsent::all(&open.pile));
+    while !unsent.is_empty() {
+        room.set(7);
+        assert!(sender.send_by(&kernel, &open.pile, &mut unsent));
+    }
+    assert_eq!(sender.counters.errors.load(Relaxed), 0);
+    assert_eq!(receive(&peer, 100).concat(), Vec::from_iter(0..100));
 }
 
 // Bug 1620.
