@@ -14,6 +14,7 @@
 //! | `feedback`, `relay_record` | probing, judging each slot, and what a node tells the leaders and its operator |
 //! | `partners` | telling a few peers what this node lacks, and pushing them what they lack |
 //! | `leader` | signing and sending this node's own blocks |
+//! | `booking` | having each slot booked for one process, and booking the slots of others |
 //! | `fetch`, `serve` | asking peers for what the trees did not bring, and answering them |
 //! | `evidence` | proving that a leader has signed two versions of a recent slot |
 //! | `held` | what the layer above has said that it holds |
@@ -21,6 +22,7 @@
 #![allow(missing_docs, reason = "most items are public only for the layers above")]
 #![allow(rustdoc::private_intra_doc_links, reason = "each folder lists its private modules too")]
 
+pub mod booking;
 mod broadcast;
 pub mod evidence;
 mod feedback;

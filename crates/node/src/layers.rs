@@ -5,8 +5,9 @@ use std::ops::{Deref, DerefMut};
 
 use bytes::Bytes;
 use kestrel_protocol::{
-    Broadcast, Done, Job, Link, NotReady, PeerTable, Protocol, PublishError, SignerFault,
-    Standalone, Time, Topic, ValidatorIndex, VoteError, WallOffset, Workers,
+    Broadcast, Done, Job, KeeperResult, KeeperTask, Link, NotReady, PeerTable, Protocol,
+    PublishError, SignerFault, Standalone, Time, Topic, ValidatorIndex, VoteError, WallOffset,
+    Workers,
 };
 use kestrel_shred::{BlockRef, PublicKey, SignRequest, Slot, VerifiedHeader};
 
@@ -114,6 +115,22 @@ impl Layers {
 
     pub(crate) fn allow_signing_from(&mut self, lowest: Slot) {
         either!(self.allow_signing_from(lowest))
+    }
+
+    pub(crate) fn expect_slot(&mut self, now: Time, slot: Slot) -> Result<(), PublishError> {
+        either!(self.expect_slot(now, slot))
+    }
+
+    pub(crate) fn draw_references_from(&mut self, source: fn() -> u64) {
+        either!(self.draw_references_from(source))
+    }
+
+    pub(crate) fn poll_keeper_task(&mut self) -> Option<KeeperTask> {
+        either!(self.poll_keeper_task())
+    }
+
+    pub(crate) fn end_keeper_task(&mut self, now: Time, result: KeeperResult) {
+        either!(self.end_keeper_task(now, result))
     }
 
     pub(crate) fn begin_block(

@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use crossbeam_channel::{Receiver, Sender};
 use kestrel_protocol::{
-    Event, Greeting, Parcel, Protocol, Query, Time, Transmit, TreeCompute, WallOffset, Workers,
-    Write,
+    Event, Greeting, KeeperTask, KeptLine, Parcel, Protocol, Query, Time, Transmit, TreeCompute,
+    WallOffset, Workers, Write,
 };
 use kestrel_store::{Download, Reader, Store};
 use tokio::sync::watch;
@@ -76,6 +76,7 @@ struct Queues {
     writes: Sender<Write>,
     queries: Sender<Query>,
     jobs: VecDeque<kestrel_protocol::Job>,
+    keeper_task: Option<KeeperTask>,
     reads: Reads,
     largest_block: LargestBlock,
     /// It is never polled, so no name is looked up.
@@ -108,6 +109,10 @@ impl Host for Queues {
 
     fn run_job(&mut self, _: Time, job: kestrel_protocol::Job) {
         self.jobs.push_back(job);
+    }
+
+    fn run_keeper_task(&mut self, task: KeeperTask) {
+        self.keeper_task = Some(task);
     }
 
     fn reads(&self) -> Reads {
@@ -200,6 +205,7 @@ impl SteppedNode {
             writes: write_sender,
             queries: query_sender,
             jobs: VecDeque::new(),
+            keeper_task: None,
             reads: client_reads,
             largest_block,
             resolver: Resolver::default(),
@@ -309,6 +315,14 @@ impl SteppedNode {
                     self.mailer.post(Mail::Job(job.run(compute)));
                 }
             }
+        }
+    }
+
+    /// Does what is due on the keeper's `file`, which the rig keeps across restarts. Under consensus a node books no slots
+    /// of others without this.
+    pub fn keep_bookings(&mut self, file: &mut Vec<KeptLine>) {
+        if let Some(task) = self.core.host.keeper_task.take() {
+            self.mailer.post(Mail::Kept(task.run_on(file)));
         }
     }
 

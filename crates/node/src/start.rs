@@ -18,6 +18,7 @@ use crate::driver::Driver;
 use crate::driver::machine::{Backing, Machine};
 use crate::error::StartError;
 use crate::files;
+use crate::keeper_file::KeeperFile;
 use crate::layers::Layers;
 use crate::net::link_watch::LinkWatch;
 use crate::net::listed_names::NameRetries;
@@ -134,6 +135,10 @@ fn launch(
     layers.use_workers(workers.offer(false));
     let record = format!("{}-{}.moves", config.cluster.id(), host.validator.key);
     let moves = MovesRecord::read(config.records_dir().map(|dir| dir.join(record)));
+    let bookings = format!("{}-{own_key}.bookings", config.cluster.id());
+    let keeper_file =
+        KeeperFile::new(config.records_dir().map(|dir| dir.join(bookings)), mailer.clone());
+    layers.draw_references_from(|| u64::from_le_bytes(files::random()));
     let names = NameRetries::default();
     let machine = Machine {
         listener,
@@ -144,6 +149,7 @@ fn launch(
         link_watch,
         names,
         moves,
+        keeper_file,
         backing,
         workers,
     };

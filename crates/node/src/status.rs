@@ -4,8 +4,8 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use kestrel_protocol::{
-    BlockInfo, Cluster, FeedStatus, Horizon, NotCurrent, NotReady, PathReport, Protocol,
-    ScheduleKind, SignerFault, SlotClock, Time, WallOffset,
+    BlockInfo, BookingFault, BookingStatus, Cluster, FeedStatus, Horizon, NotCurrent, NotReady,
+    PathReport, Protocol, ScheduleKind, SignerFault, SlotClock, Time, WallOffset,
 };
 use kestrel_shred::{BlockRef, ClusterId, Lane, PublicKey, Slot};
 
@@ -66,6 +66,12 @@ pub struct Status {
     /// The floor below which it signs nothing. While this is `None` it does not lead at all, and waits for
     /// [`allow_signing_from`](crate::Transport::allow_signing_from).
     pub signing_floor: Option<Slot>,
+    /// Whether the running epoch has its validator sign only the slots that the others have booked.
+    pub books_slots: bool,
+    /// How many slots after the running one are booked for this process.
+    pub booked_slots: usize,
+    /// Why its latest block was not booked, unless a slot has been booked since.
+    pub booking_fault: Option<BookingFault>,
     /// The slot of a block that its client has named or that it must mend, if no peer has sent that for
     /// 10 s. See [`UNSERVED_ADVICE`].
     pub unserved_slot: Option<Slot>,
@@ -144,8 +150,12 @@ impl Status {
         let latest = |end: fn(LaneStatus) -> Option<BlockRef>| {
             view.shown().filter_map(|lane| end(lanes[usize::from(lane.0)])).max()
         };
+        let BookingStatus { booked_ahead, fault } = broadcast.booking_status(protocol);
         Self {
             key,
+            books_slots: cluster.index_of(&key).is_some_and(|it| epoch.books(it)),
+            booked_slots: booked_ahead,
+            booking_fault: fault,
             stands_by: protocol.keys().key != key,
             term: ledger.and_then(Protocol::term),
             address,

@@ -135,6 +135,15 @@ impl Transport {
         self.mailer().call(|reply| Command::AllowSigningFrom(lowest, reply)).await
     }
 
+    /// Says that this node is likely to lead `slot`, so that it has the slot booked now and its block need not wait.
+    ///
+    /// Only a validator with `books_slots` needs this, and only if its engine names the leaders. Otherwise it does nothing. Call it
+    /// a round trip or two before the slot, and no earlier than need be: no other process can sign a slot that this one has booked.
+    pub async fn expect_slot(&self, slot: Slot) -> Result<(), Error> {
+        let expected = self.mailer().call(|reply| Command::ExpectSlot(slot, reply)).await;
+        expected.map_err(|it| it.in_slots(self.lanes()))
+    }
+
     /// Asks the other members for the time during the next 2 s or more, and returns what they have told so far. Call it
     /// again until enough are heard. A floor that is taken from this node's clock alone is false if that is behind.
     pub async fn compare_clocks(&self) -> Result<PeersTime, Error> {

@@ -186,6 +186,10 @@ pub struct NodeStatus {
     pub warnings: Vec<String>,
     /// The floor below which it signs nothing; `None` while it waits for one, and so does not lead.
     pub signing_floor: Option<Slot>,
+    /// Whether it signs only booked slots, how many coming ones are booked, and why its latest block was not.
+    pub books_slots: bool,
+    pub booked_slots: u32,
+    pub booking_fault: Option<String>,
     /// Whether another host is the validator `key`.
     pub stands_by: bool,
     /// The latest takeover that the node knows of.
@@ -272,6 +276,9 @@ impl TryFrom<proto::NodeStatus> for NodeStatus {
             signer_fault: Some(status.signer_fault).filter(|why| !why.is_empty()),
             signer_down: status.signer_down,
             signing_floor: status.signing_floor.map(Slot),
+            books_slots: status.books_slots,
+            booked_slots: status.booked_slots,
+            booking_fault: Some(status.booking_fault).filter(|why| !why.is_empty()),
             stands_by: status.stands_by,
             term: status.term.map(TryInto::try_into).transpose()?,
             unserved_slot: status.unserved_slot.map(Slot),

@@ -395,6 +395,12 @@ impl Client {
         self.stub().allow_signing_from(request).await.map(drop)
     }
 
+    /// Says that the node is likely to lead `slot`, so that it has the slot booked now.
+    pub async fn expect_slot(&self, slot: Slot) -> Result<(), Status> {
+        let request = self.request(proto::ExpectSlotRequest { slot: slot.0 });
+        self.stub().expect_slot(request).await.map(drop)
+    }
+
     /// Has the node ask the other members for the time, and returns what they have told so far.
     pub async fn compare_clocks(&self) -> Result<PeersTime, Status> {
         let told = self.stub().compare_clocks(self.request(proto::Nothing {})).await?.into_inner();

@@ -159,6 +159,21 @@ fn gauges(status: &Status, stats: &Stats) -> Vec<(&'static str, &'static str, f6
             "1 while the node has stake, and does not lead because it has not been given a floor.",
             (status.stake > 0 && status.signing_floor.is_none()).into(),
         ),
+        (
+            "books_slots",
+            "1 while it signs only the slots that the others have booked.",
+            status.books_slots.into(),
+        ),
+        (
+            "booked_slots",
+            "The slots after the running one that are booked for this process.",
+            status.booked_slots as f64,
+        ),
+        (
+            "booking_fault",
+            "1 if its latest block was not booked, and no slot has been since.",
+            status.booking_fault.is_some().into(),
+        ),
         ("stands_by", "1 while another host is this node's validator.", status.stands_by.into()),
         (
             "epochs_ending",

@@ -80,6 +80,7 @@ fn publish_code(error: &PublishError) -> Code {
         | PublishError::Unopened(_)
         | PublishError::NoSigningFloor
         | PublishError::StandsBy
+        | PublishError::SpareWithoutBooking(_)
         | PublishError::BeforeStart(_) => Code::FailedPrecondition,
         PublishError::AlreadySigned(_) | PublishError::BelowSigningFloor { .. } => {
             Code::AlreadyExists
@@ -90,10 +91,12 @@ fn publish_code(error: &PublishError) -> Code {
         | PublishError::TooManyServedFirst(_) => Code::InvalidArgument,
         PublishError::NotReady
         | PublishError::Signer(..)
+        | PublishError::NotBooked(..)
         | PublishError::DiskFault
         | PublishError::Backlog
         | PublishError::OverCapacity(_)
         | PublishError::NotStored(_) => Code::Unavailable,
+        PublishError::TooManyExpected => Code::ResourceExhausted,
         PublishError::NotOpen(_) => Code::Aborted,
         _ => Code::Internal,
     }

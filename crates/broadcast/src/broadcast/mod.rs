@@ -8,10 +8,12 @@
 //! | [`on_message`] | any other packet |
 //! | [`on_evidence`] | two versions of a slot, to a proof |
 //! | [`on_publish`] | this node's own block |
+//! | [`on_booking`] | the booking of its slot, and those that it keeps for others |
 //! | [`on_schedule`] | an epoch, an opening, or a step of the wall clock |
 //! | [`timers`] | the passing of time |
 //! | [`view`] | what an operator is told |
 
+mod on_booking;
 mod on_evidence;
 mod on_job;
 mod on_message;
@@ -29,6 +31,8 @@ use kestrel_link::time::Time;
 use kestrel_link::{Change, Link};
 use kestrel_shred::{BlockInfo, BlockRef, SetId, Slot};
 
+use crate::booking::booker::Booker;
+use crate::booking::keeper::Keeper;
 use crate::evidence::Evidence;
 use crate::feedback::Feedback;
 use crate::fetch::Fetcher;
@@ -58,6 +62,8 @@ pub struct Broadcast {
     pub server: Server,
     leader: Leader,
     guard: SigningGuard,
+    booker: Booker,
+    keeper: Keeper,
     relay_maps: RelayMaps,
     relay: Relay,
     feedback: Feedback,
@@ -83,6 +89,8 @@ impl Broadcast {
             server: Server::default(),
             leader: Leader::new(link.keys().transport_key.clone()),
             guard: SigningGuard::new(&link.env),
+            booker: Booker::new(link),
+            keeper: Keeper::new(&link.env),
             relay_maps: RelayMaps::new(compute.clone()),
             relay: Relay::new(compute),
             feedback: Feedback::default(),

@@ -62,6 +62,8 @@ impl Broadcast {
                     self.ingest.release(awaited);
                 }
             }
+            Message::Book(nonce, book) => self.keeper.handle(env, out, from, (nonce, &book))?,
+            Message::Booked(_, answer) => self.booker.handle(env, out, from, answer)?,
             Message::Nothing(nonce) => self.fetcher.got_nothing(env, from, nonce)?,
             Message::Headers(nonce, headers) => {
                 self.fetcher.got_headers(env, out, from, nonce, headers)?

@@ -5,6 +5,7 @@ use kestrel_link::cluster::auth::NodeKeys;
 use kestrel_link::io::env::Env;
 use kestrel_shred::{BlockRef, PublicKey, SignRequest, Slot, VerifiedHeader};
 
+use crate::booking::BookingFault;
 use crate::broadcast::Broadcast;
 use crate::leader::direct_shreds;
 use crate::leader::errors::{PublishError, SignerFault};
@@ -21,6 +22,7 @@ impl Broadcast {
     pub fn allow_signing_from(&mut self, link: &Link, lowest: Slot) {
         self.guard.floor = self.guard.floor.max(Some(lowest));
         self.leader.raise_floor(link.env.lanes().first_place(lowest));
+        self.booker.reschedule(&link.env);
         self.pass_on_notices(&link.env);
     }
 
@@ -53,6 +55,9 @@ impl Broadcast {
         self.advance_to(link, link.env.now);
         self.forget_waves(|_| true);
         self.feedback.probing.reschedule(&link.env);
+        self.booker.clear();
+        self.booker.reschedule(&link.env);
+        self.keeper.begin_anew(&link.env);
     }
 
     /// Says which slots an earlier process may have signed. Call it before any block is begun.
@@ -106,10 +111,15 @@ impl Broadcast {
         parent: Option<BlockRef>,
     ) -> Result<(), PublishError> {
         self.check_block(link, slot, parent)?;
+        if self.booker.is_refused(link.env.lanes().slot_of(slot)) {
+            self.booker.note_failure(&mut link.out, BookingFault::Refused);
+            return Err(PublishError::NotBooked(slot, BookingFault::Refused));
+        }
         self.note_block_begun(link, slot, true);
         let begun = self.leader.begin(&link.env, &mut link.out, slot, parent);
         self.pass_on_notices(&link.env);
         begun?;
+        self.booker.begin(&link.env, self.lowest_to_book(link).unwrap_or_default(), slot);
         self.outputs.push_back(Output::MaySign(slot));
         link.env.expect_blocks();
         self.feedback.probing.note_slot(&link.env, slot);
@@ -141,9 +151,14 @@ impl Broadcast {
         self.leader.abort(slot);
     }
 
-    /// Answers an [`Output::MaySign`]. A node with a disk first records the slot there (L1).
+    /// Answers an [`Output::MaySign`]. A node with a disk first records the slot there (L1). Every signature needs this
+    /// permit, which takes effect only once the slot is booked (B1).
     pub fn permit(&mut self, link: &Link, slot: Slot, is_allowed: bool) {
-        self.leader.permit(&link.env, slot, is_allowed);
+        if !is_allowed {
+            self.leader.permit(&link.env, slot, Err(PublishError::DiskFault));
+        } else if self.booker.admits(&link.env, slot) {
+            self.leader.permit(&link.env, slot, Ok(()));
+        }
         self.pass_on_notices(&link.env);
     }
 

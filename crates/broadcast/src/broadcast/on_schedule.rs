@@ -19,6 +19,8 @@ impl Broadcast {
         self.follow_link(link);
         self.forget_waves(|slot| gained.contains(&slot));
         self.feedback.probing.reschedule(&link.env);
+        self.booker.reschedule(&link.env);
+        self.keeper.follow_epochs(&link.env);
         self.fetcher.schedule_round(link.env.now);
     }
 
@@ -58,6 +60,10 @@ impl Broadcast {
         self.fetcher.schedule_round(now);
         self.note_reached(link, slot);
         self.leader.wake(now);
+        self.booker.note_opening(&link.env);
+        if let Some(lowest) = self.lowest_to_book(link).filter(|_| leader == link.env.public_key) {
+            self.booker.want(&link.env, lowest, link.env.lanes().slot_of(slot));
+        }
         Ok(is_new)
     }
 
@@ -105,6 +111,7 @@ impl Broadcast {
         self.leader.follow_clock(&link.env, &mut link.out);
         self.pass_on_notices(&link.env);
         self.feedback.probing.reschedule(&link.env);
+        self.booker.reschedule(&link.env);
         self.fetcher.follow_clock(now);
         if wall.distance(before) > CLOCK_TOLERANCE {
             // Under a wrong clock the node may have heard no blocks, and missed many.

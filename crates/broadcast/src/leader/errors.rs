@@ -2,6 +2,8 @@
 
 use kestrel_shred::{PublicKey, Slot};
 
+use crate::booking::{BookingFault, SLOTS_IN_HAND};
+
 /// The most members that a client may name to be served first. Each takes a copy of the block's end on the leader's link.
 pub(crate) const MOST_SERVED_FIRST: usize = 16;
 
@@ -78,6 +80,17 @@ pub enum PublishError {
     StandsBy,
     #[error("slot {0} was not signed: {1}")]
     Signer(Slot, SignerFault),
+    #[error("slot {0} was not booked, so nothing of it was signed: {1}")]
+    NotBooked(Slot, BookingFault),
+    #[error(
+        "a spare signs only booked slots, and the epoch of slot {0} does not have this validator book; give its entry \
+         `books_slots = true` in an epoch (`kestrel add-epoch`)"
+    )]
+    SpareWithoutBooking(Slot),
+    #[error(
+        "{SLOTS_IN_HAND} later slots than the running one are expected already; expect only the next few"
+    )]
+    TooManyExpected,
 }
 
 /// Why the signer gave no signature.

@@ -32,6 +32,7 @@ pub use self::event::{Event, FetchError};
 use self::evidence::RecentEvidence;
 pub use self::memory::Excerpt;
 use self::memory::Memory;
+use crate::booking::file::{KeeperResult, KeeperTask};
 use crate::broadcast::Broadcast;
 use crate::evidence::is_recent;
 use crate::fetch::{Class, Trust, Want};
@@ -208,6 +209,26 @@ impl Standalone {
     pub fn allow_signing_from(&mut self, lowest: Slot) {
         self.broadcast.allow_signing_from(&self.link, lowest);
         self.take_outputs();
+    }
+
+    /// See [`Broadcast::expect_slot`].
+    pub fn expect_slot(&mut self, now: Time, slot: Slot) -> Result<(), PublishError> {
+        self.at(now, |broadcast, link| broadcast.expect_slot(link, slot))
+    }
+
+    /// See [`Broadcast::draw_references_from`].
+    pub fn draw_references_from(&mut self, source: fn() -> u64) {
+        self.broadcast.draw_references_from(source);
+    }
+
+    /// See [`Broadcast::poll_keeper_task`].
+    pub fn poll_keeper_task(&mut self) -> Option<KeeperTask> {
+        self.broadcast.poll_keeper_task()
+    }
+
+    /// Takes the result of that task.
+    pub fn end_keeper_task(&mut self, now: Time, result: KeeperResult) {
+        self.at(now, |broadcast, link| broadcast.end_keeper_task(link, result));
     }
 
     /// See [`Broadcast::begin`].

@@ -1,5 +1,6 @@
 //! Tests of the broadcast, with no ledger above it.
 
+mod bookings;
 mod duty;
 mod epochs;
 mod evidence;

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use kestrel_broadcast::Standalone;
+use kestrel_broadcast::booking::file::KeptLine;
 use kestrel_broadcast::leader::errors::PublishError;
 use kestrel_broadcast::serve::BlockSource;
 use kestrel_broadcast::standalone::Event;
@@ -70,6 +71,13 @@ pub struct Node {
     pub linked: bool,
     /// How many messages with headers it has sent.
     pub showings: usize,
+    /// Only nodes on the same side reach each other. A packet reaches each of those that has its receiver's key.
+    pub side: u8,
+    /// Each `Book` and `Booked` that it has sent.
+    pub bookings: Vec<Message>,
+    /// Its file as a keeper, and whether it is worked on.
+    pub kept: Vec<KeptLine>,
+    pub has_disk: bool,
 }
 
 impl Node {
@@ -136,7 +144,17 @@ impl Net {
             self.now,
             self.memory_bytes,
         );
-        Node { core, events: Vec::new(), store: Store::default(), linked: true, showings: 0 }
+        Node {
+            core,
+            events: Vec::new(),
+            store: Store::default(),
+            linked: true,
+            showings: 0,
+            side: 0,
+            bookings: Vec::new(),
+            kept: Vec::new(),
+            has_disk: true,
+        }
     }
 
     pub fn run(&mut self, millis: u64) {
@@ -166,11 +184,15 @@ impl Net {
     }
 
     fn drain(&mut self, number: usize) {
-        let Node { core, events, store, .. } = &mut self.nodes[number];
+        let Node { core, events, store, kept, has_disk, .. } = &mut self.nodes[number];
+        if *has_disk && let Some(task) = core.poll_keeper_task() {
+            core.end_keeper_task(self.now, task.run_on(kept));
+        }
         while let Some(event) = core.poll() {
             match event {
                 Event::Sign(request) => {
-                    core.handle_signature(self.now, &request, Ok(request.sign(&key(number))))
+                    let signed = request.sign(&core.link().keys().transport_key);
+                    core.handle_signature(self.now, &request, Ok(signed))
                 }
                 Event::Asked(asked, Some(mut excerpt)) => {
                     core.send_reply(self.now, asked.answer(&mut excerpt, &Uncached))
@@ -182,15 +204,25 @@ impl Net {
             }
         }
         while let Some(sent) = self.nodes[number].core.link_mut().poll_transmit() {
-            let is_showing = matches!(&sent.packet.body, Body::Message(bytes)
-                if matches!(Message::parse(bytes), Ok(Message::Shown(Shown::Headers(_)))));
-            self.nodes[number].showings += usize::from(is_showing);
-            let receiver = self.nodes[number].core.link().cluster().key(sent.to);
-            let to =
-                self.nodes.iter().position(|it| it.core.link().keys().key == *receiver).unwrap();
-            if self.nodes[number].linked && self.nodes[to].linked && self.rng.f64() >= self.loss {
-                let at = self.now + ms(self.rng.u64(20..25));
-                self.flights.insert((at, self.rng.u64(..)), (to, sent.packet.to_bytes()));
+            let from = &mut self.nodes[number];
+            if let Body::Message(bytes) = &sent.packet.body {
+                match Message::parse(bytes) {
+                    Ok(Message::Shown(Shown::Headers(_))) => from.showings += 1,
+                    Ok(it @ (Message::Book(..) | Message::Booked(..))) => from.bookings.push(it),
+                    _ => {}
+                }
+            }
+            let from = &self.nodes[number];
+            let receiver = from.core.link().cluster().key(sent.to);
+            for (to, node) in self.nodes.iter().enumerate() {
+                let is_reached = from.linked && node.linked && from.side == node.side;
+                if node.core.link().keys().key == *receiver
+                    && is_reached
+                    && self.rng.f64() >= self.loss
+                {
+                    let at = self.now + ms(self.rng.u64(20..25));
+                    self.flights.insert((at, self.rng.u64(..)), (to, sent.packet.to_bytes()));
+                }
             }
         }
     }

@@ -105,6 +105,9 @@ pub(super) fn check_distance(status: &NodeStatus, floor: Slot, is_meant: bool) -
 pub(super) fn describe(status: &NodeStatus) -> String {
     match status.signing_floor {
         _ if status.stands_by => "nothing, since it stands by until `kestrel take-over`".into(),
+        Some(floor) if status.books_slots => {
+            format!("booked slots from {floor} on; {} coming ones are booked", status.booked_slots)
+        }
         Some(floor) => format!("from slot {floor} on"),
         None if status.stake == 0 => "nothing".into(),
         None => "nothing, until it has a floor from `kestrel allow-signing` or its client".into(),

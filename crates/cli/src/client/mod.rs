@@ -3,6 +3,7 @@
 
 mod add_epoch;
 mod allow_signing;
+mod expect_slot;
 mod export;
 mod fill;
 mod first_wave;
@@ -42,6 +43,7 @@ pub enum Command {
     Peers(peers::Args),
     Top(top::Args),
     AllowSigning(allow_signing::Args),
+    ExpectSlot(expect_slot::Args),
     Publish(publish::Args),
     Watch(watch::Args),
     Get(get::Args),
@@ -63,6 +65,7 @@ pub async fn run(command: Command) -> Outcome {
         Command::Peers(args) => peers::run(args).await,
         Command::Top(args) => top::run(args).await,
         Command::AllowSigning(args) => allow_signing::run(args).await,
+        Command::ExpectSlot(args) => expect_slot::run(args).await,
         Command::Publish(args) => publish::run(args).await,
         Command::Watch(args) => watch::run(args).await,
         Command::Get(args) => get::run(args).await,

@@ -107,6 +107,10 @@ pub(super) fn state(status: &NodeStatus) -> String {
         }
         None => state,
     };
+    let state = match &status.booking_fault {
+        Some(why) => format!("{state}; its latest slot was not booked: {why}"),
+        None => state,
+    };
     let state = match status.paths.fault() {
         Some((cause, fix)) => format!("{state}; {cause}; {fix}"),
         None => state,
@@ -248,6 +252,9 @@ fn as_json(status: &NodeStatus) -> serde_json::Value {
         "disk_fault": status.disk_fault,
         "signer_fault": status.signer_fault,
         "signing_floor": status.signing_floor,
+        "books_slots": status.books_slots,
+        "booked_slots": status.booked_slots,
+        "booking_fault": status.booking_fault,
         "stands_by": status.stands_by,
         "term": status.term,
         "unserved_slot": status.unserved_slot,

@@ -179,7 +179,7 @@ impl Schedule {
     }
 
     /// The latest true slot of `lane` that the client has opened, or has named a root in.
-    pub(crate) fn latest_in(&self, lane: Lane) -> Option<Slot> {
+    pub fn latest_in(&self, lane: Lane) -> Option<Slot> {
         self.openings.as_ref()?[self.only.unwrap_or(lane)].latest()
     }
 

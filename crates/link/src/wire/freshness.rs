@@ -99,6 +99,7 @@ impl Freshness {
         | Message::Vote(nonce, ..)
         | Message::Probe(nonce, _)
         | Message::Wish(nonce, _)
+        | Message::Book(nonce, _)
         | Message::Follow(nonce, _)
         | Message::AskDecided(nonce)
         | Message::AskEpoch(nonce, _)
@@ -115,7 +116,7 @@ impl Freshness {
         if let Some(time) = time {
             let used = self.used(env, out, peer);
             let is_new = match message {
-                Message::Request(..) => used.requests.admit(env.now, time),
+                Message::Request(..) | Message::Book(..) => used.requests.admit(env.now, time),
                 Message::Vote(..) => used.votes.admit(env.now, time),
                 _ => used.probes.admit(env.now, time),
             };

@@ -5,6 +5,7 @@ use std::mem::take;
 use bytes::{Buf, BufMut};
 use kestrel_shred::{BlockId, BlockRef, Header, Malformed, SetId, Slot};
 
+use crate::wire::booking::{Book, Booked};
 use crate::wire::feedback::Report;
 use crate::wire::fields::{array, slot};
 use crate::wire::lease::{Follow, Offer, Trace};
@@ -72,6 +73,10 @@ pub enum Message {
     PathEcho(Nonce, PathProbe),
     /// A small message from the sender's client to the receiver's. Only the process that it names may deliver it.
     Vote(Nonce, ProcessId, VoteBody),
+    /// Book these slots of mine for one process.
+    Book(Nonce, Book),
+    /// The keeper's answer.
+    Booked(Nonce, Booked),
 }
 
 /// Short digests of what nodes must agree on. [`Cluster::digests`](crate::cluster::Cluster::digests) gives them.
@@ -157,6 +162,8 @@ const GRANT: u8 = 36;
 const PATH_PROBE: u8 = 40;
 const PATH_ECHO: u8 = 41;
 const VOTE: u8 = 50;
+const BOOK: u8 = 60;
+const BOOKED: u8 = 61;
 
 /// Every message starts with its type and one 64-bit word.
 fn start(kind: u8, word: u64) -> Vec<u8> {
@@ -203,6 +210,7 @@ impl Message {
         match self {
             Self::Alive(nonce, ..)
             | Self::Grant(nonce, _)
+            | Self::Booked(nonce, _)
             | Self::Nothing(nonce)
             | Self::Headers(nonce, ..)
             | Self::Offer(nonce, _)
@@ -302,6 +310,16 @@ impl Message {
                 vote.write_to(&mut out);
                 out
             }
+            Self::Book(nonce, book) => {
+                let mut out = start(BOOK, nonce.0);
+                book.write_to(&mut out);
+                out
+            }
+            Self::Booked(nonce, booked) => {
+                let mut out = start(BOOKED, nonce.0);
+                booked.write_to(&mut out);
+                out
+            }
             Self::Nothing(nonce) => start(NOTHING, nonce.0),
             Self::Request(nonce, request) => request.encode(*nonce),
             Self::RelayMap(part) => {
@@ -336,7 +354,7 @@ impl Message {
     /// The nonce of an encoded probe, request, vote or `Follow`.
     pub(crate) fn asking_nonce(bytes: &[u8]) -> Option<Nonce> {
         let (&kind, mut rest) = bytes.split_first()?;
-        let asks = matches!(kind, PROBE | WISH | ASK_RELAY_MAP | VOTE)
+        let asks = matches!(kind, PROBE | WISH | BOOK | ASK_RELAY_MAP | VOTE)
             || (Self::flow(bytes) == Flow::Request && kind != TRACE);
         rest.try_get_u64_le().ok().filter(|_| asks).map(Nonce)
     }
@@ -396,6 +414,8 @@ impl Message {
             ),
             WISH => Self::Wish(nonce, Wish::read(rest)?),
             GRANT => Self::Grant(nonce, Grant::read(take(rest))?),
+            BOOK => Self::Book(nonce, Book::read(rest)?),
+            BOOKED => Self::Booked(nonce, Booked::read(rest)?),
             FOLLOW => Self::Follow(nonce, Follow::read(rest)?),
             OFFER => Self::Offer(nonce, Offer::read(rest)?),
             TRACE => Self::Trace(nonce, Trace::read(rest)?),

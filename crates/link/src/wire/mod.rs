@@ -1,6 +1,7 @@
 //! The formats of what travels between validators, and nothing about what a node does with it.
 
 pub mod age;
+pub mod booking;
 pub mod feedback;
 mod fields;
 pub mod freshness;

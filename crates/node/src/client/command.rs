@@ -57,6 +57,7 @@ pub(crate) enum Command {
     OpenSlot(Slot, PublicKey, Option<BlockInfo>, Replier<bool>),
     /// Answered when the floor is on disk, if there is one.
     AllowSigningFrom(Slot, Replier<()>),
+    ExpectSlot(Slot, Replier<()>),
     CompareClocks(Replier<PeersTime>),
     /// Answered when the epoch is on disk. The block is the epoch's first rooted one, if that has had to be
     /// looked up in the store.

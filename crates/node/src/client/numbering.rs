@@ -226,6 +226,8 @@ impl InSlots for PublishError {
             | Self::Unopened(slot)
             | Self::NotOpen(slot)
             | Self::NotStored(slot)
+            | Self::NotBooked(slot, _)
+            | Self::SpareWithoutBooking(slot)
             | Self::Signer(slot, _) => slot.renumber(lanes),
             Self::BelowSigningFloor { slot, lowest } => {
                 slot.renumber(lanes);
@@ -240,6 +242,7 @@ impl InSlots for PublishError {
             | Self::TooLarge(_)
             | Self::NotMember(_)
             | Self::TooManyServedFirst(_)
+            | Self::TooManyExpected
             | Self::DiskFault => {}
             _ => {}
         }

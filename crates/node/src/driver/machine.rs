@@ -10,6 +10,7 @@ use crate::disk::history::LargestBlock;
 use crate::disk::reads::Reads;
 use crate::disk::threads::DiskThreads;
 use crate::hook::{Hook, Wire};
+use crate::keeper_file::KeeperFile;
 use crate::layers::Layers;
 use crate::net::link_watch::LinkWatch;
 use crate::net::listed_names::NameRetries;
@@ -33,6 +34,7 @@ pub(crate) struct Machine {
     pub(crate) link_watch: LinkWatch,
     pub(crate) names: NameRetries,
     pub(crate) moves: MovesRecord,
+    pub(crate) keeper_file: KeeperFile,
     pub(crate) backing: Backing,
     pub(crate) workers: WorkerPool,
 }
@@ -102,6 +104,10 @@ impl Host for Machine {
 
     fn run_job(&mut self, now: Time, job: Job) {
         self.workers.run(now, job);
+    }
+
+    fn run_keeper_task(&mut self, task: kestrel_protocol::KeeperTask) {
+        self.keeper_file.run(task);
     }
 
     fn reads(&self) -> Reads {

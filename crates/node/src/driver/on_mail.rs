@@ -27,6 +27,10 @@ impl<H: Host> Core<H> {
             Mail::Disk(result) => self.handle_disk_result(result),
             Mail::Served(reply) => self.protocol.alone().send_reply(self.now, reply),
             Mail::Job(done) => self.protocol.finish_job(self.now, done),
+            Mail::Kept(result) => {
+                self.warnings.note_keeper_file(self.now, result.as_ref().err());
+                self.protocol.end_keeper_task(self.now, result)
+            }
             Mail::Signer(answer) => {
                 self.protocol.handle_signature(self.now, &answer.request, answer.result)
             }
@@ -70,6 +74,9 @@ impl<H: Host> Core<H> {
             Command::AllowSigningFrom(lowest, reply) => {
                 self.protocol.allow_signing_from(lowest);
                 self.answer_once_saved(Awaited::InstructionsSaved, reply);
+            }
+            Command::ExpectSlot(slot, reply) => {
+                answer(reply, self.protocol.expect_slot(now, slot).map_err(Error::from))
             }
             Command::CompareClocks(reply) => answer(reply, Ok(self.protocol.compare_clocks())),
             Command::AddEpoch { spec, stored, reply } => {

@@ -28,6 +28,7 @@ enum Fault {
     RefusedFollower,
     SilentUpstreams,
     OtherAddress,
+    KeeperFile,
 }
 
 #[derive(Default)]
@@ -108,6 +109,18 @@ impl Warnings {
             let ip = from.ip().to_canonical();
             let fix = "to feed it, add its key to `keys` or raise `anyone_up_to`";
             warning.raise(now, format!("[feed] does not allow the follower {key} at {ip}; {fix}"));
+        }
+    }
+
+    /// Takes the outcome of a task on the keeper's file. One that has failed is tried again until it succeeds.
+    pub(super) fn note_keeper_file(&mut self, now: Time, fault: Option<&String>) {
+        let warning = self.all.entry(Fault::KeeperFile).or_default();
+        match fault {
+            Some(why) => warning.raise(
+                now,
+                format!("this node books no slots for other validators, which may stop them from signing: {why}"),
+            ),
+            None => warning.ends = now,
         }
     }
 

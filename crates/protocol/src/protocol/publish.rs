@@ -1,6 +1,7 @@
 //! The calls for publishing.
 
 use bytes::Bytes;
+use kestrel_broadcast::booking::file::{KeeperResult, KeeperTask};
 use kestrel_broadcast::leader::errors::{PublishError, SignerFault};
 use kestrel_link::time::Time;
 use kestrel_shred::{BlockRef, PublicKey, SignRequest, Slot, VerifiedHeader};
@@ -20,6 +21,28 @@ impl Protocol {
     /// The highest floor that the node has been given; `None` until this process has been given one.
     pub fn signing_floor(&self) -> Option<Slot> {
         self.broadcast.signing_floor()
+    }
+
+    /// See [`Broadcast::expect_slot`](crate::Broadcast::expect_slot).
+    pub fn expect_slot(&mut self, now: Time, slot: Slot) -> Result<(), PublishError> {
+        self.advance_to(now);
+        self.broadcast.expect_slot(&self.link, slot)
+    }
+
+    /// See [`Broadcast::draw_references_from`](crate::Broadcast::draw_references_from).
+    pub fn draw_references_from(&mut self, source: fn() -> u64) {
+        self.broadcast.draw_references_from(source);
+    }
+
+    /// See [`Broadcast::poll_keeper_task`](crate::Broadcast::poll_keeper_task).
+    pub fn poll_keeper_task(&mut self) -> Option<KeeperTask> {
+        self.broadcast.poll_keeper_task()
+    }
+
+    /// Takes the result of that task.
+    pub fn end_keeper_task(&mut self, now: Time, result: KeeperResult) {
+        self.advance_to(now);
+        self.broadcast.end_keeper_task(&mut self.link, result);
     }
 
     /// Opens this node's block for `slot`, up to 1.5 s early. Nothing is signed until the slot

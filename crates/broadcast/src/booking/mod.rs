@@ -1,0 +1,66 @@
+//! Bookings: the other validators book each slot for one process, so that no two processes of a key both sign it.
+//!
+//! The *keepers* of a slot are the other members of its epoch. A process signs only once two thirds of their stake have
+//! booked the slot for a random *reference* of its own (B1, B2). Two such quorums share a sound keeper, which books a slot for
+//! one reference only (B3), and never forgets that (B4, B5). No file, clock or timeout of the leader's plays a part.
+//!
+//! | module | its part |
+//! | --- | --- |
+//! | [`booker`] | has this node's slots booked, and holds its blocks back until they are |
+//! | [`plan`] | chooses the slots to book ahead |
+//! | [`request`] | asks the keepers, and counts their answers |
+//! | [`keeper`] | books the other validators' slots |
+//! | [`file`] | makes that durable, if slots follow consensus |
+//!
+//! Bookings count true slots, since a key has at most one lane in each. `models/booking` checks the rules.
+
+pub(crate) mod booker;
+pub mod file;
+pub(crate) mod keeper;
+mod plan;
+mod request;
+
+use std::time::Duration;
+
+use kestrel_link::time::ms;
+
+/// A leader books its slots of the next two times this long, once one of them is only this far off.
+const NOTICE: Duration = ms(1000);
+
+/// On the clock, a keeper books only slots that start within this long (B4). The rest allows for a leader's fast clock.
+const HORIZON: Duration = ms(3000);
+const _: () = assert!(2 * NOTICE.as_millis() < HORIZON.as_millis());
+
+/// The most slots that a keeper holds for one key (B3).
+pub const KEPT_SLOTS: usize = 128;
+
+/// The most coming slots that a leader has in hand. A keeper then drops none that the leader still asks for.
+pub const SLOTS_IN_HAND: usize = KEPT_SLOTS / 2;
+const _: () = assert!(SLOTS_IN_HAND <= kestrel_link::wire::booking::SLOTS_PER_BOOK);
+
+/// Why a slot was not booked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+pub enum BookingFault {
+    /// Over a third of the keepers' stake will never book it for this process.
+    #[error(
+        "the other validators have booked it for another process of this key, or have only just started; that ends \
+         within 3 s of a start or a takeover, so if it goes on, stop the key's other node"
+    )]
+    Refused,
+    /// Only so many percent of the keepers' stake booked it in time.
+    #[error(
+        "only {0}% of the other validators' stake booked it in time, and two thirds must; check that they are up and \
+         reachable (`kestrel peers`), that they have the slot's epoch, and that no other host has taken this key over"
+    )]
+    Unanswered(u8),
+}
+
+/// What an operator is told of bookings.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct BookingStatus {
+    /// How many slots after the running one are booked for this process.
+    pub booked_ahead: usize,
+    /// Why its latest block was not booked, unless a slot has been booked since.
+    pub fault: Option<BookingFault>,
+}
