@@ -14,7 +14,7 @@ use kestrel_shred::{ClusterId, SecretKey};
 
 use crate::Outcome;
 use crate::client::sign::note_new_key;
-use crate::launch_note::{LaunchNote, NoRootNote};
+use crate::launch_note::LaunchNote;
 
 /// Write keys, a validator file, and a config and a data folder for each node of a new cluster on this machine.
 #[derive(clap::Args)]
@@ -119,6 +119,12 @@ pub fn run(args: Args) -> Outcome {
         );
         return Ok(ExitCode::SUCCESS);
     }
+    if !args.no_ledger {
+        confirm!("\nTell each node that no block is final yet:\n");
+        for node in 0..=last {
+            confirm!("    kestrel set-root {} --none --wait 60", config(node));
+        }
+    }
     confirm!("\nThen publish a file at one, and see it arrive at another:\n");
     confirm!("    kestrel status {} --wait 60", config(0));
     if args.no_ledger {
@@ -131,7 +137,7 @@ pub fn run(args: Args) -> Outcome {
     confirm!("    kestrel publish {} {dir}/validators.toml", config(0));
     confirm!("    kestrel watch {} --from 0 --blocks 1 --quiet", config(last));
     confirm!(
-        "\nA node that restarts needs `kestrel set-root`, with the last final block or --none,\n\
+        "\nA node that restarts needs `kestrel set-root` again, with the last final block or --none,\n\
          and `kestrel allow-signing` before it leads."
     );
     Ok(ExitCode::SUCCESS)
@@ -182,9 +188,6 @@ impl Args {
         fs::create_dir_all(&self.dir)?;
         let validator_file = self.dir.join("validators.toml");
         fs::write(&validator_file, toml::to_string(validators)?)?;
-        if !self.no_ledger {
-            NoRootNote::in_folder(&self.dir).write(validators.cluster)?;
-        }
         let cluster = Cluster::new(validators.clone())?;
         for (node, keys) in (0..).zip(keys) {
             let (api, metrics) = (self.address(node), self.address(self.count() + node));

@@ -10,7 +10,7 @@ use kestrel_node::{Node, ScheduleKind, Slot, Transport, block_on};
 use crate::Outcome;
 use crate::client::sign::note_use_in_node;
 use crate::config::NodeFile;
-use crate::launch_note::{LaunchNote, NoRootNote};
+use crate::launch_note::LaunchNote;
 use crate::reload::{Reloader, Settings};
 
 /// Run one validator or follower, until SIGTERM or Ctrl-C.
@@ -30,8 +30,7 @@ pub fn run(args: Args) -> Outcome {
     let hangups = signals.catch_hangups()?;
     let file = signals.exit_during(|| NodeFile::read(&args.config))?;
     let (config, settings) = signals.exit_during(|| Settings::read(&file))?;
-    let (cluster, no_root) = (config.cluster.id(), NoRootNote::shared_by(&file.key_file));
-    let is_new_cluster = no_root.holds_for(&config.cluster) && config.start_cut.is_none();
+    let cluster = config.cluster.id();
     file.log.around(|log| {
         let node = signals.exit_during(|| match config.folder() {
             Ok(_) => Node::start(config).map(Transport::from),
@@ -44,32 +43,21 @@ pub fn run(args: Args) -> Outcome {
         }
         tracing::info!(version, key = %node.key(), udp = %node.address(), "started");
         let note = LaunchNote::beside(&file.key_file, node.key(), cluster);
-        signals.exit_during(|| block_on(launch(&node, &note, is_new_cluster)))?;
+        signals.exit_during(|| block_on(launch(&node, &note)))?;
         signals.serve_with(node.clone(), &settings.api, async |credentials| {
             let (config, started_with) = (&*args.config, &settings);
             let reloader = Reloader { config, started_with, node: &node, credentials, log };
-            tokio::join!(
-                crate::systemd::report(node.clone()),
-                no_root.remove_at_first_root(&node),
-                reloader.run(hangups)
-            );
+            tokio::join!(crate::systemd::report(node.clone()), reloader.run(hangups));
         })?;
         Ok(ExitCode::SUCCESS)
     })
 }
 
-/// Makes the calls that `kestrel init` has left for the first process, or says that a floor is needed.
-async fn launch(node: &Transport, note: &LaunchNote, is_new_cluster: bool) -> Result<()> {
+/// Gives the floor that `kestrel init` has left for the first process, or says that one is needed.
+async fn launch(node: &Transport, note: &LaunchNote) -> Result<()> {
     let advice = || format!("cannot use up {}; remove it", note.path().display());
     let is_new_key = note.is_of_this_boot();
     let (is_launch, status) = (note.take().with_context(advice)?, node.status().await?);
-    if is_launch
-        && is_new_cluster
-        && status.root.is_none()
-        && let Ok(node) = node.ledger()
-    {
-        node.set_last_root(None).await?;
-    }
     // An engine that opens the slots gives the floor itself.
     if is_launch && is_new_key && status.schedule == ScheduleKind::Clock {
         node.allow_signing_from(Slot(0)).await?;

@@ -7,9 +7,10 @@ use std::time::Duration;
 use kestrel_api::client::{Event, Subscription};
 use kestrel_api::{Client, Code, Status};
 use kestrel_shred::{BlockId, Lane};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
-use super::{BlockName, Connection, Deadline, or_genesis};
+use super::status::{POLL, may_pass};
+use super::{BlockName, Connection, Deadline, NotConnected, or_genesis};
 use crate::Outcome;
 
 /// Finalize a block at one node, which then drops the forks that do not descend from it.
@@ -22,7 +23,7 @@ pub struct Args {
     /// Say too that no later block is final. That takes back a mistyped root.
     #[arg(long, conflicts_with = "start")]
     last: bool,
-    /// Say that no block is final yet.
+    /// Say that no block is final yet, as a new cluster's nodes must be told. This waits for a node that is starting.
     #[arg(long, conflicts_with_all = ["tips", "start"])]
     none: bool,
     /// Join late: if the node has no root yet, begin its chain here, without the earlier blocks.
@@ -52,11 +53,20 @@ impl FromStr for Tip {
 
 pub async fn run(args: Args) -> Outcome {
     let deadline = Deadline::after(Some(args.wait));
-    let client = deadline.call(args.node.open()).await?;
     if args.none {
-        deadline.call(client.set_last_root(None)).await?;
-        return Ok(ExitCode::SUCCESS);
+        let tell = async || anyhow::Ok(args.node.open().await?.set_last_root(None).await?);
+        loop {
+            match deadline.call(tell()).await {
+                Err(why)
+                    if why.is::<NotConnected>() && may_pass(&why) && deadline.has_time_left() =>
+                {
+                    sleep(POLL).await;
+                }
+                told => return told.map(|_| ExitCode::SUCCESS),
+            }
+        }
     }
+    let client = deadline.call(args.node.open()).await?;
     let mut tips = Vec::new();
     for (lane, Tip(name)) in (0..=u8::MAX).map(Lane).zip(&args.tips) {
         tips.push(match name {

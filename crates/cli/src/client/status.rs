@@ -31,7 +31,7 @@ pub struct Args {
     node: Connection,
 }
 
-const POLL: Duration = Duration::from_millis(50);
+pub(super) const POLL: Duration = Duration::from_millis(50);
 
 pub async fn run(args: Args) -> Outcome {
     let deadline = Deadline::after(args.wait);
@@ -57,7 +57,7 @@ pub async fn run(args: Args) -> Outcome {
 }
 
 /// Whether waiting may help, which it cannot if the address is malformed or a file is missing.
-fn may_pass(why: &anyhow::Error) -> bool {
+pub(super) fn may_pass(why: &anyhow::Error) -> bool {
     why.downcast_ref::<Status>().is_some_and(|status| status.code() != Code::InvalidArgument)
 }
 

@@ -72,6 +72,7 @@ async fn tls_handshakes_that_never_end_do_not_use_up_the_descriptors() {
     let tls = "[api]\ntls_certificate_file = \"tls.crt\"\ntls_key_file = \"tls.key\"";
     net.edit(CONFIG, "[api]", tls);
     net.start(0);
+    net.at(0, "set-root --none --wait 90").ok();
     net.at(0, "status --wait 90").ok();
     net.limit_descriptors(0, DESCRIPTORS);
     // The header of a TLS record whose 512 bytes never come.

@@ -45,6 +45,7 @@ async fn with_no_token_only_the_unix_socket_changes_the_node() {
     net.edit(CONFIG, TOKEN, "");
     net.edit(CONFIG, "listen = [", r#"listen = ["unix:api.sock", "#);
     net.start(0);
+    net.run("set-root --none --wait 90 --api unix:node-0/api.sock").ok();
     net.ready(0).await;
     assert_eq!(try_changes(&net.target(0)).await, [Code::PermissionDenied; 4]);
     let socket = net.path("node-0/api.sock");
@@ -76,6 +77,7 @@ async fn beyond_loopback_a_node_needs_tls_and_a_token_and_then_every_call_needs_
 
     net.edit(CONFIG, tls, &format!("{TOKEN}\n{tls}"));
     net.start(0);
+    net.at(0, "set-root --none --wait 90").ok();
     net.at(0, "status --wait 90").ok();
     net.at(0, "publish validators.toml").ok();
     let status = format!("status --api {}", net.target(0).address);

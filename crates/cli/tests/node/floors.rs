@@ -189,72 +189,20 @@ fn a_config_with_a_mount_file_is_told_how_to_upgrade() {
     net.at(0, "node").says(2, "mount_file has been removed: delete this line");
 }
 
-// Bug 360.
+// Bugs 360, 711, 1104 and 1281. No file can show that no block has become final elsewhere, and an earlier release left one that says so.
 #[tokio::test]
-async fn a_first_start_is_ready_by_itself_only_until_another_node_has_a_root() {
-    let mut net = Devnet::init(1, 2);
-    net.start(0);
-    let client = net.up(0).await;
-    let block = publish(&client, None, b"final").await;
-    net.start(1);
-    assert!(net.up(1).await.status().await.unwrap().ready);
-
-    client.set_root(block).await.unwrap();
-    publish(&client, Some(block), b"a slot later").await;
-    net.start(2);
-    let late = net.up(2).await;
-    assert_eq!(late.status().await.unwrap().not_ready, Some(NotReady::Unconfirmed));
-    late.set_root(block).await.unwrap();
-    eventually(async || late.status().await.unwrap().ready.then_some(())).await;
-}
-
-// Bug 711.
-#[tokio::test]
-async fn a_copy_of_the_word_that_no_block_is_final_does_not_count() {
+async fn a_first_start_is_not_ready_until_it_is_told_the_root() {
     let mut net = Devnet::init(1, 1);
-    for name in ["validators.toml", "validators.toml.launch"] {
-        net.write(&format!("node-1/{name}"), net.text(name));
-    }
-    net.edit("node-1/node.toml", "../validators.toml", "validators.toml");
-    net.start(0);
-    let client = net.up(0).await;
-    client.set_root(publish(&client, None, b"final").await).await.unwrap();
-    eventually(async || (!net.path("validators.toml.launch").exists()).then_some(())).await;
+    let file: ValidatorFile = toml::from_str(&net.text("validators.toml")).unwrap();
+    net.write("validators.toml.launch", file.cluster.to_string());
     net.start(1);
     let status = net.up(1).await.status().await.unwrap();
     assert_eq!(status.not_ready, Some(NotReady::Unconfirmed));
-}
+    net.at(1, "status --wait 0").says(1, "`kestrel set-root --none`");
 
-// Bug 1281. The original folder is the same, byte for byte, as if no copy had been made.
-#[tokio::test]
-#[should_panic(expected = "the node takes it that no block is final")]
-async fn a_copy_that_cannot_reach_the_original_folder_ends_the_word_that_no_block_is_final() {
-    let mut net = Devnet::init(1, 1);
-    std::fs::create_dir(net.path("copy")).unwrap();
-    for name in ["validators.toml", "node-0"] {
-        copy(&net, name, &format!("copy/{name}"));
+    net.start(0);
+    for node in 0..2 {
+        net.at(node, "set-root --none --wait 90").ok();
+        net.at(node, "status --wait 90").ok();
     }
-    let [note, hidden] = ["validators.toml.launch", "out-of-reach"].map(|it| net.path(it));
-    std::fs::rename(&note, &hidden).unwrap();
-    let _copy = Signer(net.command("node --config copy/node-0/node.toml").spawn().unwrap());
-    net.up(0).await;
-    std::fs::rename(&hidden, &note).unwrap();
-    net.start(1);
-    let not_ready = net.up(1).await.status().await.unwrap().not_ready;
-    assert_eq!(not_ready, Some(NotReady::Unconfirmed), "the node takes it that no block is final");
-}
-
-// Bug 1104.
-#[tokio::test]
-async fn a_node_that_starts_in_a_copy_of_the_cluster_ends_the_word_that_no_block_is_final() {
-    let mut net = Devnet::init(1, 1);
-    std::fs::create_dir(net.path("copy")).unwrap();
-    for name in ["validators.toml", "node-0"] {
-        copy(&net, name, &format!("copy/{name}"));
-    }
-    let _copy = Signer(net.command("node --config copy/node-0/node.toml").spawn().unwrap());
-    net.up(0).await;
-    net.start(1);
-    let status = net.up(1).await.status().await.unwrap();
-    assert_eq!(status.not_ready, Some(NotReady::Unconfirmed));
 }
