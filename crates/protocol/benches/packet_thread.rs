@@ -6,17 +6,11 @@
 
 #![expect(clippy::disallowed_methods, reason = "a benchmark reads the clock")]
 
-#[expect(dead_code, reason = "the benchmark needs only a part of the tests' cluster")]
-#[path = "../tests/protocol/net.rs"]
-mod net;
-#[path = "../tests/protocol/rebuilt.rs"]
-mod rebuilt;
-
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use kestrel_protocol::{Action, Event, Job, Protocol, Time, Uncached, ValidatorIndex, Workers};
-use net::{Net, Sent};
+use kestrel_testkit::net::{self, Net, Sent};
 
 const NODES: usize = 40;
 const RECEIVER: usize = NODES - 1;

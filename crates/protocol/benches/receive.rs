@@ -3,18 +3,12 @@
 //! A cluster broadcasts the block once, and the datagrams that reach one node of little stake are
 //! recorded. Each sample then gives those datagrams to a fresh copy of that node.
 
-#[expect(dead_code, reason = "the benchmark needs only a part of the tests' cluster")]
-#[path = "../tests/protocol/net.rs"]
-mod net;
-#[path = "../tests/protocol/rebuilt.rs"]
-mod rebuilt;
-
 use std::sync::Arc;
 
 use divan::Bencher;
 use kestrel_protocol::{Protocol, Time, Uncached, ValidatorIndex};
 use kestrel_shred::Slot;
-use net::{Net, Sent};
+use kestrel_testkit::net::{self, Net, Sent};
 
 const NODES: usize = 40;
 const RECEIVER: usize = NODES - 1;

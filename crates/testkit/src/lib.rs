@@ -1,5 +1,5 @@
-//! What the tests of several crates share: stand-ins for a store, a disk and an archive, which are
-//! kept in memory and fail on demand, and the contract that every store must keep.
+//! What the tests of several crates share: a network in virtual time; stand-ins for a store, a disk and an
+//! archive, which are kept in memory and fail on demand; and the contract that every store must keep.
 
 mod filling_disk;
 mod folders;
@@ -7,6 +7,7 @@ mod frail_archive;
 mod frail_disk;
 mod model_limit;
 mod model_store;
+pub mod net;
 mod page_cache;
 mod slow_disk;
 pub mod store_contract;

@@ -7,7 +7,7 @@ use kestrel_link::cluster::{Cluster, ValidatorFile};
 use kestrel_link::wire::relay_map::{Assignment, RelayMap, RelayMapId};
 use kestrel_shred::Slot;
 
-use crate::net::file;
+use crate::net::transports::file;
 
 const LEADER: ValidatorIndex = ValidatorIndex(0);
 

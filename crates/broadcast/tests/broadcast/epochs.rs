@@ -8,7 +8,7 @@ use kestrel_link::cluster::{Cluster, KEPT_EPOCHS, ValidatorFile};
 use kestrel_link::schedule::ScheduleKind;
 use kestrel_shred::{Lanes, Slot};
 
-use crate::net::*;
+use crate::net::transports::*;
 
 fn three_nodes(lanes: u64) -> Net {
     let (schedule, lanes) = (ScheduleKind::Consensus, Lanes::new(lanes).unwrap());

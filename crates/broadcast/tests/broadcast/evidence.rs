@@ -8,7 +8,7 @@ use kestrel_link::wire::packet::Route;
 use kestrel_link::wire::shown::Shown;
 use kestrel_shred::{CodedSet, CodingRule, EquivocationProof, Lanes, Shredder, Slot};
 
-use crate::net::*;
+use crate::net::transports::*;
 
 const HONEST: [usize; 3] = [1, 2, 3];
 

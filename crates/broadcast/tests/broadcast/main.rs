@@ -1,11 +1,50 @@
-//! Tests of the broadcast, with no ledger above it.
+//! How blocks are led, relayed, recovered and repaired, in virtual time.
 
+mod advice;
+mod bare_shreds;
 mod bookings;
+mod coding_jobs;
+mod congestion;
+mod contested_maps;
 mod duty;
 mod epochs;
 mod evidence;
 mod formats;
+mod gears;
+mod hoarding;
+mod hostile;
+mod hostile_budgets;
+mod jobs;
+mod late_timers;
+mod later_waves;
+mod leading;
 mod led_slots;
+mod link_budgets;
 mod memory;
-mod net;
+mod on_time;
+mod one_hop;
+mod overload;
+mod paces;
+mod partners;
+mod publish_outcomes;
+mod rate;
+mod relaying;
+mod repair;
+mod runs;
+mod scene;
+mod second_maps;
+mod short_of_processors;
+mod signing;
+mod slots_in_a_row;
 mod standalone;
+mod starving;
+mod steering;
+mod stripes;
+mod suspicion;
+mod trees;
+mod trust;
+mod uncovered;
+mod withholding;
+mod zones;
+
+use kestrel_testkit::net::{self, traffic};

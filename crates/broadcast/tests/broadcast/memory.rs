@@ -6,7 +6,7 @@ use kestrel_link::time::ms;
 use kestrel_link::wire::packet::Route;
 use kestrel_shred::{CodedSet, Shredder, Slot};
 
-use crate::net::{AMPLE, Net, Store, bytes, file, key};
+use crate::net::transports::{AMPLE, Net, Store, bytes, file, key};
 
 const BLOCK_BYTES: usize = 4_000_000;
 

@@ -9,7 +9,7 @@ use kestrel_link::cluster::opening::OpenError;
 use kestrel_link::schedule::ScheduleKind;
 use kestrel_shred::{BlockRef, Lanes, Slot};
 
-use crate::net::{AMPLE, Net, bytes, file, key, validator};
+use crate::net::transports::{AMPLE, Net, bytes, file, key, validator};
 
 fn started(count: usize, memory_bytes: usize) -> Net {
     let mut net = Net::new(file(vec![1; count]), memory_bytes);

@@ -1,11 +1,8 @@
 //! Wall clocks that step, forward and back, while a node runs or across its start.
 
-use std::ops::Range;
-use std::sync::Arc;
-
 use kestrel_protocol::{
-    Body, Cluster, Counter, Event, Message, Nonce, NotCurrent, NotReady, Probe, PublishError,
-    Request, Route, Time, ValidatorFile, WallOffset,
+    Body, Counter, Event, Message, Nonce, NotCurrent, NotReady, Probe, PublishError, Request,
+    Route, Time, ValidatorFile,
 };
 use kestrel_shred::{BlockRef, Slot};
 
@@ -22,50 +19,29 @@ const STEPS: [i64; 10] =
 /// The slots in an hour.
 const HOUR_SLOTS: u64 = 9000;
 
-impl Net {
-    pub fn set_clock(&mut self, node: usize, ahead_ms: i64) {
-        self.with(node, |protocol, now| {
-            protocol.set_wall_offset(now, WallOffset::from_ms(ahead_ms))
-        });
-    }
+fn reported_missing(net: &Net, node: usize) -> Vec<u64> {
+    let slots = net.nodes[node].events.iter().filter_map(|(_, event)| match event {
+        Event::Missing(slot) => Some(slot.0),
+        _ => None,
+    });
+    slots.collect()
+}
 
-    pub fn restart_with_clock(&mut self, node: usize, ahead_ms: i64) {
-        let wrong = Cluster::clone(&self.cluster).with_wall_offset(WallOffset::from_ms(ahead_ms));
-        let right = std::mem::replace(&mut self.cluster, Arc::new(wrong));
-        self.restart(node, self.nodes[node].disk.clone());
-        self.cluster = right;
-    }
+/// Has node 0 publish `slot` at once, whatever its clock says.
+fn lead_now(net: &mut Net, slot: u64) -> Result<(), PublishError> {
+    net.with(0, |protocol, now| {
+        protocol.begin_block(now, Slot(slot), None)?;
+        protocol.finish_block(now, Slot(slot))
+    })
+}
 
-    pub fn extend_chain(&mut self, chain: &mut Vec<BlockRef>, slots: Range<u64>) {
-        for slot in slots {
-            chain.push(self.publish(slot, chain.last().copied(), &bytes(2000, slot)));
-        }
-    }
-
-    fn reported_missing(&self, node: usize) -> Vec<u64> {
-        let slots = self.nodes[node].events.iter().filter_map(|(_, event)| match event {
-            Event::Missing(slot) => Some(slot.0),
-            _ => None,
-        });
-        slots.collect()
-    }
-
-    /// Has node 0 publish `slot` at once, whatever its clock says.
-    fn lead_now(&mut self, slot: u64) -> Result<(), PublishError> {
-        self.with(0, |protocol, now| {
-            protocol.begin_block(now, Slot(slot), None)?;
-            protocol.finish_block(now, Slot(slot))
-        })
-    }
-
-    fn next_slot(&self) -> u64 {
-        self.cluster.clock().next_after(self.now).0
-    }
+fn next_slot(net: &Net) -> u64 {
+    net.cluster.clock().next_after(net.now).0
 }
 
 /// Node 1's clock has just been put right. Within 5 s it must have caught up, and go on as before.
 fn assert_recovers(net: &mut Net, chain: &mut Vec<BlockRef>, step: i64) {
-    let (from, caught_up) = (net.next_slot() + 1, chain.len());
+    let (from, caught_up) = (next_slot(net) + 1, chain.len());
     net.extend_chain(chain, from..from + 5);
     // Nobody fills the next slot.
     net.extend_chain(chain, from + 6..from + 11);
@@ -92,7 +68,7 @@ fn a_node_works_within_5_s_of_its_clock_being_right_and_calls_no_future_slot_mis
             let Event::Missing(slot) = event else { continue };
             assert!(*at > net.cluster.clock().end(*slot) + ms(1000), "step {step}: {slot}");
         }
-        assert!(net.reported_missing(1).is_sorted_by(|a, b| a < b), "step {step}");
+        assert!(reported_missing(&net, 1).is_sorted_by(|a, b| a < b), "step {step}");
     }
 }
 
@@ -106,7 +82,7 @@ fn a_node_that_boots_on_a_wrong_clock_works_within_5_s_of_its_being_right() {
         net.extend_chain(&mut chain, 10..20);
         net.set_clock(1, 0);
         assert_recovers(&mut net, &mut chain, step);
-        assert!(net.reported_missing(1).len() <= 22, "step {step}");
+        assert!(reported_missing(&net, 1).len() <= 22, "step {step}");
     }
 }
 
@@ -165,15 +141,15 @@ fn in_an_idle_cluster_a_brief_step_changes_no_report_and_a_lasting_one_brings_no
         net.run(2000);
         net.set_clock(1, 0);
         net.run(1000);
-        assert_eq!(net.reported_missing(1), net.reported_missing(2));
+        assert_eq!(reported_missing(&net, 1), reported_missing(&net, 2));
 
-        let before = net.reported_missing(1).len();
+        let before = reported_missing(&net, 1).len();
         net.set_clock(1, step);
         net.run(10_000);
         net.set_clock(1, 0);
         net.run(5000);
-        assert!(net.reported_missing(1).len() - before <= 15_000 / 400 + 3);
-        assert_eq!(net.reported_missing(1).last(), net.reported_missing(2).last());
+        assert!(reported_missing(&net, 1).len() - before <= 15_000 / 400 + 3);
+        assert_eq!(reported_missing(&net, 1).last(), reported_missing(&net, 2).last());
     }
 }
 
@@ -187,7 +163,7 @@ fn a_slot_signed_under_a_fast_clock_bars_only_that_slot() {
         (0..3).for_each(|node| net.set_clock(node, HOUR));
         net.run_to_slot(15);
         (1..3).for_each(|node| net.nodes[node].linked = false);
-        net.lead_now(HOUR_SLOTS + 15).unwrap();
+        lead_now(&mut net, HOUR_SLOTS + 15).unwrap();
         net.run(10);
         // Only the record of the slot is left, and not the block.
         net.nodes[0].disk.blocks.clear();
@@ -205,8 +181,8 @@ fn a_slot_signed_under_a_fast_clock_bars_only_that_slot() {
         net.run_to_slot(40);
         net.set_clock(0, HOUR - (40 - 15) * 400);
         let slot = HOUR_SLOTS + 15;
-        assert_eq!(net.lead_now(slot), Err(PublishError::AlreadySigned(Slot(slot))));
-        assert_eq!(net.lead_now(slot + 1), Ok(()));
+        assert_eq!(lead_now(&mut net, slot), Err(PublishError::AlreadySigned(Slot(slot))));
+        assert_eq!(lead_now(&mut net, slot + 1), Ok(()));
     }
 }
 
@@ -229,8 +205,8 @@ fn a_slot_that_was_signed_and_given_up_is_not_signed_again_after_a_step_back() {
         }
         (0..3).for_each(|node| net.set_clock(node, -200 * 400));
         net.run_to_slot(205);
-        assert_eq!(net.lead_now(5), Err(PublishError::AlreadySigned(Slot(5))));
-        assert_eq!(net.lead_now(6), Ok(()));
+        assert_eq!(lead_now(&mut net, 5), Err(PublishError::AlreadySigned(Slot(5))));
+        assert_eq!(lead_now(&mut net, 6), Ok(()));
     }
 }
 
@@ -240,12 +216,12 @@ fn a_block_begun_under_a_fast_clock_is_given_up_and_leaves_its_slot_free() {
     net.run_to_slot(5);
     (0..3).for_each(|node| net.set_clock(node, 20_000));
     net.run_to_slot(15);
-    net.lead_now(67).unwrap();
+    lead_now(&mut net, 67).unwrap();
     (0..3).for_each(|node| net.set_clock(node, 0));
     assert!(net.nodes[0].saw(&Event::PublishFailed(Slot(67), PublishError::TooEarly(Slot(67)))));
     net.run_to_slot(68);
     assert_eq!(net.nodes[0].count(Counter::SignedSets), 0);
-    assert_eq!(net.lead_now(67), Ok(()));
+    assert_eq!(lead_now(&mut net, 67), Ok(()));
 }
 
 #[test]
@@ -327,7 +303,11 @@ fn a_slot_signed_before_the_disk_was_lost_is_not_signed_again_after_a_step_back(
         assert!(net.is_ready(0));
         net.set_clock(0, -back_slots * 400);
         net.run_to_slot(65 + back_slots as u64);
-        assert_eq!(net.lead_now(65), Err(PublishError::BeforeStart(Slot(65))), "{back_slots}");
+        assert_eq!(
+            lead_now(&mut net, 65),
+            Err(PublishError::BeforeStart(Slot(65))),
+            "{back_slots}"
+        );
     }
 }
 
@@ -353,7 +333,7 @@ fn a_block_signed_under_a_fast_clock_does_not_hide_that_its_leader_is_behind() {
     net.run(600);
     net.say_nothing_is_final(0..1);
     net.set_clock(0, HOUR);
-    net.lead_now(HOUR_SLOTS + 6).unwrap();
+    lead_now(&mut net, HOUR_SLOTS + 6).unwrap();
     net.run(500);
     assert_eq!(net.nodes[0].protocol.forks().count(), 1);
     let missed = net.publish(9, None, b"while the clock was wrong");
@@ -407,11 +387,11 @@ fn the_slots_that_a_wrong_clock_jumped_over_get_a_verdict_when_the_root_passes_t
         net.run_to_slot(200);
         net.set_clock(1, 0);
         net.run(5000);
-        let slot = net.next_slot();
+        let slot = next_slot(&net);
         net.extend_chain(&mut chain, slot..slot + 1);
         net.run(2000);
         net.set_root(1, chain[1]);
-        let missing = net.reported_missing(1);
+        let missing = reported_missing(&net, 1);
         let silent = (1..slot).filter(|slot| *slot != 3 && !missing.contains(slot));
         assert_eq!(Vec::from_iter(silent), [0; 0], "step {step}");
     }
@@ -429,7 +409,7 @@ fn the_slots_that_the_root_passed_under_a_slow_clock_get_a_verdict_without_anoth
     net.run(1500);
     net.set_clock(1, 0);
     net.run(5000);
-    let missing = net.reported_missing(1);
+    let missing = reported_missing(&net, 1);
     assert_eq!(
         Vec::from_iter(missing.into_iter().filter(|&slot| slot <= 20)),
         Vec::from_iter(0..20)
@@ -442,7 +422,7 @@ fn a_fast_clock_that_no_block_contradicts_calls_slots_missing_no_faster_than_the
     net.run_to_slot(1);
     net.set_clock(1, HOUR);
     net.run(8000);
-    assert!(net.reported_missing(1).len() <= 20, "{:?}", net.reported_missing(1));
+    assert!(reported_missing(&net, 1).len() <= 20, "{:?}", reported_missing(&net, 1));
 }
 
 #[test]
@@ -452,13 +432,13 @@ fn a_node_whose_slow_clock_makes_it_refuse_a_root_is_not_ready_until_it_has_caug
     (0..4).for_each(|node| net.set_clock(node, -20_000));
     net.run(5000);
     assert!(net.is_ready(1));
-    let root = BlockRef::made_up(Slot(net.next_slot() - 2), 1);
+    let root = BlockRef::made_up(Slot(next_slot(&net) - 2), 1);
     net.with(1, |protocol, now| protocol.set_root(now, root).unwrap_err());
     net.run(10_000);
     assert!(!net.is_ready(1));
 
     (0..4).for_each(|node| net.set_clock(node, 0));
-    let slot = net.next_slot() + 5;
+    let slot = next_slot(&net) + 5;
     net.extend_chain(&mut Vec::new(), slot..slot + 1);
     net.run(3000);
     assert!(net.is_ready(1));
@@ -472,7 +452,7 @@ fn the_slot_that_is_running_when_a_fast_clock_is_put_right_gets_a_verdict() {
     net.run_to_slot(5);
     net.set_clock(1, 0);
     net.run(5000);
-    assert!(net.reported_missing(1).contains(&5), "{:?}", net.reported_missing(1));
+    assert!(reported_missing(&net, 1).contains(&5), "{:?}", reported_missing(&net, 1));
 }
 
 #[test]
@@ -485,7 +465,7 @@ fn a_node_that_boots_on_a_slow_clock_calls_no_slot_below_its_root_missing() {
     net.restart_with_clock(1, -10_000);
     net.nodes[1].events.clear();
     net.run(5000);
-    assert_eq!(net.reported_missing(1), [0; 0]);
+    assert_eq!(reported_missing(&net, 1), [0; 0]);
 }
 
 #[test]
@@ -518,7 +498,7 @@ fn a_root_that_comes_just_after_a_fast_clock_is_put_right_leaves_no_slot_without
     net.set_root(1, root);
     net.run(5000);
     assert!(net.nodes[1].saw(&Event::Rooted(root)));
-    assert!(net.reported_missing(1).contains(&6), "{:?}", net.reported_missing(1));
+    assert!(reported_missing(&net, 1).contains(&6), "{:?}", reported_missing(&net, 1));
 }
 
 #[test]
@@ -530,7 +510,7 @@ fn a_node_that_took_part_in_the_launch_leads_after_a_step_though_its_peers_are_d
     net.set_clock(0, 0);
     net.run_to_slot(12);
     assert!(net.is_ready(0) && !net.is_current(0));
-    assert_eq!(net.lead_now(12), Ok(()));
+    assert_eq!(lead_now(&mut net, 12), Ok(()));
 }
 
 #[test]
@@ -543,7 +523,7 @@ fn the_slots_of_a_pause_in_which_a_fast_clock_was_put_right_get_a_verdict() {
     net.now = net.now + ms(2400);
     net.set_clock(1, 0);
     net.run(6000);
-    let missing = net.reported_missing(1);
+    let missing = reported_missing(&net, 1);
     assert!((4..12).all(|slot| missing.contains(&slot)), "{missing:?}");
 }
 
@@ -553,7 +533,7 @@ fn a_block_that_was_on_time_by_a_slow_clock_too_delays_no_report_once_the_clock_
     net.run_to_slot(5);
     net.set_clock(1, -1000);
     net.run(700);
-    net.lead_now(5).unwrap();
+    lead_now(&mut net, 5).unwrap();
     net.run(500);
     net.set_clock(1, 0);
     net.run(5000);
@@ -567,7 +547,7 @@ fn a_fast_clock_that_one_early_block_confirmed_is_dropped_once_it_is_right_altho
     let mut net = Net::of(4);
     net.run_to_slot(1);
     (0..4).for_each(|node| net.set_clock(node, 2000));
-    net.lead_now(6).unwrap();
+    lead_now(&mut net, 6).unwrap();
     net.run(300);
     (0..3).for_each(|node| net.set_clock(node, 0));
     let chain = net.chain(12..15, 2000);
@@ -588,7 +568,7 @@ fn a_node_whose_clock_steps_while_it_is_paused_reports_the_slots_of_a_halted_cha
     net.nodes[1].paused = false;
     net.set_clock(1, 2000);
     net.run(20_000);
-    let missing = net.reported_missing(1);
+    let missing = reported_missing(&net, 1);
     assert!(missing.contains(&60));
     assert!((10..40).all(|slot| missing.contains(&slot)), "the slots of the pause are untold");
 }
@@ -608,9 +588,9 @@ fn a_long_pause_around_a_step_leaves_untold_only_what_the_step_skipped() {
         net.set_clock(1, step);
         net.run(5000);
         // The blocks confirmed the old clock for a minute.
-        let missing = net.reported_missing(1);
+        let missing = reported_missing(&net, 1);
         assert!((10..150).all(|slot| missing.contains(&slot)), "{step}: {missing:?}");
-        let on_time = net.reported_missing(2);
+        let on_time = reported_missing(&net, 2);
         // A step that is noticed late may have come at any time since, so both clocks count for those 15 s.
         let by_both = if is_noticed_first { 0 } else { step.clamp(0, 15_000) };
         let extra = by_both as usize / 400 + 8;
@@ -630,7 +610,7 @@ fn a_forward_step_at_the_end_of_a_long_pause_hides_none_of_its_slots_and_brings_
     net.nodes[1].paused = false;
     net.set_clock(1, HOUR);
     net.run(5000);
-    let missing = net.reported_missing(1);
+    let missing = reported_missing(&net, 1);
     assert!((10..500).all(|slot| missing.contains(&slot)), "the slots of the pause are untold");
     assert!(missing.iter().filter(|&&slot| (510..HOUR_SLOTS + 510).contains(&slot)).count() <= 155);
 }

@@ -6,24 +6,13 @@ use kestrel_protocol::{
 };
 use kestrel_shred::{PublicKey, Slot};
 
+use crate::net::misdeeds::namesakes;
 use crate::net::*;
 
 /// An epoch of the first `stay` validators, and some more entries.
 fn epoch(first: u64, stay: usize, extra: &[Validator]) -> EpochSpec {
     let validators = (0..stay).map(|n| validator(n, 1000)).chain(extra.iter().cloned()).collect();
     EpochSpec::new(Slot(first)..=Slot(first + 9), validators)
-}
-
-/// Entries whose keys are usable, and start with the same 8 bytes as that of `node`.
-pub fn namesakes(node: usize, stake: u64) -> impl Iterator<Item = Validator> {
-    let genuine = key(node).public();
-    let keys = (0..=u16::MAX).map(move |number| {
-        let mut bytes = genuine.0;
-        bytes[8..10].copy_from_slice(&number.to_le_bytes());
-        PublicKey(bytes)
-    });
-    let keys = keys.filter(move |key| key.is_usable() && *key != genuine);
-    keys.zip(100..).map(move |(key, n)| Validator { key, ..validator(n, stake) })
 }
 
 #[test]

@@ -8,8 +8,8 @@ use kestrel_protocol::{
 use kestrel_shred::Slot;
 
 use crate::followers::{follower, open_net};
+use crate::net::misdeeds::{unaided, withhold};
 use crate::net::{Net, address, bytes, file, key, ms};
-use crate::withholding::{unaided, withhold};
 
 fn table(net: &Net, node: usize) -> PeerTable {
     net.nodes[node].protocol.peer_table(net.now)

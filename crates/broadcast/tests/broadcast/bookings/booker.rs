@@ -14,7 +14,7 @@ use kestrel_link::wire::message::Message;
 use kestrel_shred::{Lanes, Slot};
 
 use super::{by_consensus, epoch, on_clock, started};
-use crate::net::{AMPLE, Net, bytes, key};
+use crate::net::transports::{AMPLE, Net, bytes, key};
 
 /// What comes of node 0's block while these nodes are cut off.
 fn outcome_without(stakes: &[u64], cut_off: &[usize]) -> Result<(), PublishError> {

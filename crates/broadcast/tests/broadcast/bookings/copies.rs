@@ -7,7 +7,7 @@ use kestrel_link::cluster::ValidatorFile;
 use kestrel_shred::{Lanes, Slot};
 
 use super::{by_consensus, on_clock, started};
-use crate::net::key;
+use crate::net::transports::key;
 
 const SLOTS: u64 = 150;
 

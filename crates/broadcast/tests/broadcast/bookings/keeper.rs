@@ -10,7 +10,7 @@ use kestrel_link::wire::message::Message;
 use kestrel_shred::Slot;
 
 use super::{by_consensus, epoch, on_clock};
-use crate::net::{AMPLE, Net, key};
+use crate::net::transports::{AMPLE, Net, key};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Said {
@@ -28,7 +28,21 @@ fn quiet(file: ValidatorFile) -> Net {
     net
 }
 
-impl Net {
+/// Asking node 1, which is a keeper.
+trait Asking {
+    fn send_book(
+        &mut self,
+        from: usize,
+        term: u64,
+        reference: u64,
+        slots: impl IntoIterator<Item = u64>,
+    );
+    fn answer(&mut self) -> Said;
+    fn ask(&mut self, reference: u64, slot: u64) -> Said;
+    fn overfill(&mut self, from: usize, first: u64);
+}
+
+impl Asking for Net {
     fn send_book(
         &mut self,
         from: usize,

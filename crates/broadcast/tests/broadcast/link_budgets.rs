@@ -9,7 +9,7 @@ use kestrel_protocol::{
 };
 use kestrel_shred::Slot;
 
-use crate::consensus_slots::{launch, open_at};
+use crate::net::consensus::{launch, open_at};
 use crate::net::{Net, Sent, bytes, key, ms, with_links};
 use crate::traffic::{announcement, first_wave_shred, rank, shred_in, wave_shred};
 

@@ -1,6 +1,5 @@
 //! Nodes without a ledger in one thread, on links that delay and lose.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use kestrel_broadcast::Standalone;
@@ -9,7 +8,6 @@ use kestrel_broadcast::leader::errors::PublishError;
 use kestrel_broadcast::serve::BlockSource;
 use kestrel_broadcast::standalone::Event;
 use kestrel_link::Identity;
-use kestrel_link::cluster::epoch::Validator;
 use kestrel_link::cluster::{Cluster, ValidatorFile};
 use kestrel_link::io::compute::Uncached;
 use kestrel_link::time::{Time, ms};
@@ -17,32 +15,20 @@ use kestrel_link::wire::message::Message;
 use kestrel_link::wire::packet::{Body, Route};
 use kestrel_link::wire::shown::Shown;
 use kestrel_shred::{
-    BlockId, BlockRef, ClusterId, CodedSet, SecretKey, Set, SetId, Shredder, SignedHeader, Slot,
+    BlockId, BlockRef, ClusterId, CodedSet, Set, SetId, Shredder, SignedHeader, Slot,
 };
 
-const GENESIS_MS: u64 = 1_700_000_000_000;
+use crate::net::flights::{Flight, Flights};
+use crate::net::{GENESIS_MS, seed};
+pub use crate::net::{bytes, key, validator};
 
 pub const AMPLE: usize = 1 << 30;
-
-pub fn key(node: usize) -> SecretKey {
-    SecretKey::from_seed(blake3::hash(&(node as u64).to_le_bytes()).into())
-}
-
-pub fn validator(node: usize, stake: u64) -> Validator {
-    Validator::new(key(node).public(), stake, ([127, 0, 0, 1], 1000 + node as u16).into())
-}
 
 /// A file in which node 0 leads every slot.
 pub fn file(stakes: impl IntoIterator<Item = u64>) -> ValidatorFile {
     let validators = stakes.into_iter().enumerate().map(|(node, stake)| validator(node, stake));
     let file = ValidatorFile::new(ClusterId([7; 32]), GENESIS_MS, validators.collect());
     ValidatorFile { leaders: vec![key(0).public()], ..file }
-}
-
-pub fn bytes(len: usize, seed: u64) -> Vec<u8> {
-    let mut bytes = vec![0; len];
-    fastrand::Rng::with_seed(seed).fill(&mut bytes);
-    bytes
 }
 
 /// A client's own store, which has only what a test puts in it.
@@ -106,8 +92,7 @@ pub struct Net {
     pub nodes: Vec<Node>,
     pub loss: f64,
     memory_bytes: usize,
-    /// The receiver and the bytes of each datagram that is on its way.
-    flights: BTreeMap<(Time, u64), (usize, Vec<u8>)>,
+    flights: Flights,
     rng: fastrand::Rng,
 }
 
@@ -115,16 +100,14 @@ impl Net {
     /// The file's validators, two seconds before genesis. `NET_SEED` gives them other random streams.
     pub fn new(file: ValidatorFile, memory_bytes: usize) -> Self {
         let count = file.validators.len();
-        let seed =
-            std::env::var("NET_SEED").map_or(0, |it| it.parse().expect("NET_SEED is a number"));
         let mut net = Self {
             cluster: Arc::new(Cluster::new(file).unwrap()),
             now: Time::from_unix_ms(GENESIS_MS - 2000),
             nodes: Vec::new(),
             loss: 0.0,
             memory_bytes,
-            flights: BTreeMap::new(),
-            rng: fastrand::Rng::with_seed(seed),
+            flights: Flights::default(),
+            rng: fastrand::Rng::with_seed(seed()),
         };
         for number in 0..count {
             let mut node = net.boot(number);
@@ -170,10 +153,10 @@ impl Net {
             (0..self.nodes.len()).for_each(|node| self.drain(node));
             let (due, node) =
                 self.nodes.iter().map(|it| it.core.next_deadline()).zip(0..).min().unwrap();
-            let landing = self.flights.keys().next().map_or(Time::NEVER, |&(at, _)| at);
+            let landing = self.flights.next_arrival();
             self.now = self.now.max(due.min(landing).min(end));
             if landing <= self.now {
-                let (_, (to, datagram)) = self.flights.pop_first().unwrap();
+                let Flight { to, datagram, .. } = self.flights.land();
                 self.nodes[to].core.receive_datagrams(self.now, &[&datagram]);
             } else if due <= self.now {
                 self.nodes[node].core.tick(self.now);
@@ -221,7 +204,8 @@ impl Net {
                     && self.rng.f64() >= self.loss
                 {
                     let at = self.now + ms(self.rng.u64(20..25));
-                    self.flights.insert((at, self.rng.u64(..)), (to, sent.packet.to_bytes()));
+                    let flight = Flight { from: number, to, datagram: sent.packet.to_bytes() };
+                    self.flights.add(at, &mut self.rng, flight);
                 }
             }
         }

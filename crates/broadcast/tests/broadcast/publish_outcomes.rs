@@ -3,7 +3,7 @@
 use kestrel_protocol::{Event, PublishError, ScheduleKind, ValidatorFile};
 use kestrel_shred::Slot;
 
-use crate::consensus_slots::launch;
+use crate::net::consensus::launch;
 use crate::net::*;
 
 #[test]

@@ -1,11 +1,26 @@
 //! A small cluster in one thread: links that delay and lose, and disks in memory.
 
+// The tests reach into every field, and most names say all there is.
+#![allow(missing_docs)]
+
+mod bookers;
+mod clocks;
+pub mod consensus;
+pub mod fitness;
+mod flights;
+pub mod misdeeds;
+pub mod rebuilt;
+pub mod traffic;
+pub mod transports;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use crate::ModelLimit;
+pub use crate::ModelStore as Disk;
 use kestrel_protocol::{
     Action, Authenticator, Body, Cluster, Counter, EpochSpec, Event, Greeting, Identity,
     MAX_DATAGRAM_BYTES, NodeKeys, Protocol, Query, Recovered, Time, Transmit, TreeCompute,
@@ -14,10 +29,9 @@ use kestrel_protocol::{
 use kestrel_shred::{
     BlockRef, ClusterId, CodedSet, PublicKey, SecretKey, Shredder, SignRequest, Slot,
 };
-pub use kestrel_testkit::ModelLimit;
-pub use kestrel_testkit::ModelStore as Disk;
 
-use crate::rebuilt::SharedRebuilds;
+use self::flights::{Flight, Flights};
+use self::rebuilt::SharedRebuilds;
 
 pub const GENESIS_MS: u64 = 1_700_000_000_000;
 
@@ -196,8 +210,7 @@ pub struct Net {
     recording: Option<Vec<Sent>>,
     /// The node that has each key. A node may have another index for it.
     numbers: BTreeMap<PublicKey, usize>,
-    /// The sender, the receiver and the bytes of each datagram that is on its way.
-    flights: BTreeMap<(Time, u64), (usize, usize, Vec<u8>)>,
+    flights: Flights,
     rng: fastrand::Rng,
 }
 
@@ -235,7 +248,7 @@ impl Net {
             names_roots: false,
             recording: None,
             numbers: BTreeMap::new(),
-            flights: BTreeMap::new(),
+            flights: Flights::default(),
             rng: fastrand::Rng::with_seed(1 + seed()),
         };
         (0..count).for_each(|_| net.add_node());
@@ -410,7 +423,7 @@ impl Net {
             let at = left
                 + ms((self.distance)(from, to))
                 + Duration::from_micros(self.rng.u64(..self.jitter_micros));
-            self.flights.insert((at, self.rng.u64(..)), (from, to, datagram));
+            self.flights.add(at, &mut self.rng, Flight { from, to, datagram });
         }
     }
 
@@ -439,18 +452,17 @@ impl Net {
         let mut deadlines = Vec::from_iter(self.nodes.iter().map(Node::deadline));
         loop {
             let tick_at = *deadlines.iter().min().unwrap();
-            let flight = self.flights.first_entry().filter(|flight| flight.key().0 < tick_at);
-            let at = flight.as_ref().map_or(tick_at, |flight| flight.key().0);
+            let at = tick_at.min(self.flights.next_arrival());
             self.now = self.now.max(at.min(end));
-            match flight {
+            match at < tick_at {
                 _ if at > end => return,
-                None => {
+                false => {
                     let node = deadlines.iter().position(|&it| it == tick_at).unwrap();
                     self.with(node, |protocol, now| protocol.tick(now));
                     deadlines[node] = self.nodes[node].deadline();
                 }
-                Some(flight) => {
-                    let (from, to, datagram) = flight.remove();
+                true => {
+                    let Flight { from, to, datagram } = self.flights.land();
                     if let Some((proxy, [one, other])) = self.proxy.filter(|it| it.0 == to) {
                         if datagram.len() < self.proxy_limit {
                             self.fly(proxy, if from == one { other } else { one }, datagram);
@@ -520,6 +532,12 @@ impl Net {
             chain.push(self.publish(slot, chain.last().copied(), &bytes(len, slot)));
         }
         chain
+    }
+
+    pub fn extend_chain(&mut self, chain: &mut Vec<BlockRef>, slots: std::ops::Range<u64>) {
+        for slot in slots {
+            chain.push(self.publish(slot, chain.last().copied(), &bytes(2000, slot)));
+        }
     }
 
     pub fn set_root(&mut self, node: usize, block: BlockRef) {

@@ -7,7 +7,7 @@ use kestrel_protocol::{
 };
 use kestrel_shred::{BareShred, BlockRef, CodedSet, Header, Place, SetId, Slot};
 
-use crate::entries::namesakes;
+use crate::net::misdeeds::namesakes;
 use crate::net::{Net, bytes, file, id_of, key};
 use crate::scene::{Scene, VICTIM};
 use crate::traffic::wave_shred;

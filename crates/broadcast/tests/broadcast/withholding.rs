@@ -5,23 +5,11 @@ use std::ops::Range;
 use kestrel_protocol::{Bitmap, Body, Counter, Message, Report};
 use kestrel_shred::BlockRef;
 
-use crate::net::{Net, bytes, file};
+use crate::net::misdeeds::{unaided, withhold};
+use crate::net::{Net, bytes};
 use crate::traffic::{assignment, first_wave_map, message, rank, wave_shred};
 
 const NODES: usize = 40;
-
-/// Three layers, and no repair to hide behind.
-pub fn unaided(stakes: impl IntoIterator<Item = u64>) -> Net {
-    let mut file = file(stakes);
-    (file.protocol.fanout, file.protocol.repair) = (8, false);
-    Net::new(file)
-}
-
-pub fn withhold(net: &mut Net, withholders: Range<usize>) {
-    net.meddler = Box::new(move |from, _, body| {
-        (!withholders.contains(&from) || wave_shred(&body).is_none()).then_some(body)
-    });
-}
 
 /// Has the `liars` report that the `accused` have failed them, on top of the present meddling.
 fn accuse(net: &mut Net, liars: Range<usize>, accused: Range<usize>) {

@@ -6,8 +6,8 @@ use kestrel_protocol::{
 };
 use kestrel_shred::{BareShred, CodedSet, Slot};
 
+use crate::net::traffic::announcement;
 use crate::net::{Net, Node, bytes, id_of};
-use crate::traffic::announcement;
 
 pub const VICTIM: ValidatorIndex = ValidatorIndex(1);
 
