@@ -17,4 +17,4 @@
 
 An independent test compared recoveries with those of `7af1a356` in 85 random runs. In three, each with a damaged archive, the root was lower: 104 against 155, 70 against 102, and 59 against 67 in one lane.
 As many final blocks could be read, since those above the root are held but not rooted. Some that had given `DATA_LOSS` gave `UNAVAILABLE`. Neither a second recovery nor the fix of bug 1840 changes the root that is reported.
-This is probably a cost of the fix, since an import does not root past a block that it lacks. No build without only that fix was tried.
+That was a cost of this fix, and is [bug 2008](2008-an-import-stopped-at-a-lost-block.md).

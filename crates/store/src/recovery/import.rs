@@ -2,17 +2,18 @@
 //!
 //! A restored backup parts from the original with its first write, and gives the numbers of the original's later
 //! segments to its own. So those cannot join its log. Their blocks are written to it anew, as if a peer had sent them.
+//! A final block of which only the record is left is rooted without its bytes, as in a lost segment of the folder's own.
 //! Every write may be repeated, so the next recovery finishes an import that was interrupted.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_protocol::Write;
-use kestrel_shred::{BlockRef, CodedSet, Set, Slot};
+use kestrel_shred::{BlockInfo, BlockRef, CodedSet, Set, Slot};
 
 use crate::archive::archiver::Archiver;
 use crate::archive::object::ObjectId;
 use crate::error::{Error, Result};
-use crate::format::record::{Link, Record, StoredSet};
+use crate::format::record::{Fork, Link, Record, StoredSet};
 use crate::format::segment::{Position, Source};
 use crate::read::reader::Reader;
 use crate::read::replay::Frames;
@@ -32,6 +33,8 @@ const MOST_REFUSALS: u32 = 8;
 pub struct Offer {
     /// Each block, and the frames that claim it.
     blocks: BTreeMap<BlockRef, Vec<(ObjectId, Link)>>,
+    /// The blocks that a recovery of another copy has restated. The frames that claimed them may be lost.
+    restated: BTreeMap<BlockRef, BlockInfo>,
     /// The rooted blocks, and whether each has begun a chain.
     rooted: BTreeMap<BlockRef, bool>,
     dropped: BTreeSet<BlockRef>,
@@ -54,6 +57,7 @@ impl Offer {
             Record::Root(block) | Record::Start(block) | Record::Extend(block) => {
                 self.note_root(block, !matches!(record, Record::Root(_)))
             }
+            Record::Fork(Fork { link, .. }) => _ = self.restated.insert(link.info.block, link.info),
             Record::Dropped(_, what) => self.dropped.extend(what.block()),
             _ => {}
         }
@@ -63,6 +67,11 @@ impl Offer {
     pub fn note_root(&mut self, block: BlockRef, has_begun_chain: bool) {
         self.blocks.entry(block).or_default();
         *self.rooted.entry(block).or_default() |= has_begun_chain;
+    }
+
+    fn info(&self, block: BlockRef) -> Option<BlockInfo> {
+        let claim = self.blocks.get(&block).and_then(|claims| claims.first());
+        claim.map(|it| it.1.info).or(self.restated.get(&block).copied())
     }
 
     /// Gives the store each block that fits its chain, and of which it has no sound copy.
@@ -86,8 +95,8 @@ impl Offer {
         let mut next = self.rooted.keys().next_back().copied();
         while let Some(block) = next {
             if !ends[block.slot].spans(block.slot) {
-                let claim = self.blocks[&block].first().map(|it| it.1);
-                let parent = claim.or(reader.link(block)?).and_then(|it| it.info.parent);
+                let held = reader.link(block)?.map(|it| it.info);
+                let parent = self.info(block).or(held).and_then(|it| it.parent);
                 parent.into_iter().for_each(|it| self.note_root(it, false));
             }
             next = self.rooted.range(..block).next_back().map(|(&it, _)| it);
@@ -112,10 +121,11 @@ impl Offer {
                 }
                 None => self.rooted.contains_key(&block) || !self.dropped.contains(&block),
             };
-            if is_wanted {
-                import.copy(claims)?;
-            }
+            let is_lost = is_wanted && !import.copy(claims)?;
             if let Some(&may_start) = self.rooted.get(&block).filter(|_| Some(block) > ends.root) {
+                if let Some(info) = self.info(block).filter(|_| is_lost) {
+                    import.hold_if_it_continues_chain(info, may_start)?;
+                }
                 import.roots.push(if may_start { Write::Start } else { Write::Root }(vec![block]));
             }
         }
@@ -134,7 +144,10 @@ impl Offer {
                         held.info.parent
                     }
                     None if import.copy(claims)? => claims[0].1.info.parent,
-                    None => None,
+                    None => match self.info(block) {
+                        Some(info) => import.hold_without_bytes(info).map(|()| Some(block))?,
+                        None => None,
+                    },
                 };
             }
         }
@@ -176,6 +189,25 @@ impl Import<'_> {
             self.commit()?;
         }
         Ok(true)
+    }
+
+    /// Beyond a gap no root could follow, and the node might as well fetch the block as mend it.
+    fn hold_if_it_continues_chain(&mut self, info: BlockInfo, may_start: bool) -> Result<()> {
+        self.commit()?;
+        let root = self.reader.shared.state.lock().ends[info.block.slot].root;
+        let continues = info.parent == root || may_start && root.is_none();
+        if continues && self.reader.link(info.block)?.is_none() {
+            self.hold_without_bytes(info)?;
+        }
+        Ok(())
+    }
+
+    /// Enters a block that reads as damaged, since its frame has no manifest of it. The node fetches it again.
+    fn hold_without_bytes(&mut self, info: BlockInfo) -> Result<()> {
+        self.commit()?;
+        let frame = Position::first_of(self.reader.shared.head.lock().synced.segment);
+        let fork = Fork { link: Link { info, frame }, extents: vec![], sets: vec![] };
+        self.store.writer.lock().append(vec![Record::Fork(fork)])
     }
 
     fn commit(&mut self) -> Result<()> {

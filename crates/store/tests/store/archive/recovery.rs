@@ -547,3 +547,50 @@ fn only_a_recovery_that_trusts_the_checkpoint_misses_an_earlier_copy_that_the_in
         assert_eq!(rig.restart_on(image).read(&blocks[1]).is_err(), trusts);
     }
 }
+
+// Bug 2008.
+#[test]
+fn an_import_roots_past_a_final_block_whose_bytes_are_lost_in_either_direction() {
+    for (is_object_lost, is_filled_in) in
+        [(false, false), (true, false), (false, true), (true, true)]
+    {
+        let (blocks, mut original) = (history(), Rig::holding(&[]));
+        let mut restored = original.restart();
+        original.root(&blocks[..20]);
+        original.settle();
+        let (_, set) =
+            original.reader.with_archive().locate(blocks[5].info.block).unwrap().remove(1);
+        if is_object_lost {
+            lose_object_of(&original, &blocks[5]);
+            original =
+                original.restart_on(recover_with(&original, &original.archive, |_| true).unwrap());
+        } else {
+            let number = number_of(&original, &blocks[5]);
+            let name = original.objects().into_iter().find(|it| it.contains(&number)).unwrap();
+            let harmed = flipped(&original.archive.shelf().objects[&name], set.start as usize);
+            original.archive.shelf().objects.insert(name, harmed);
+        }
+        original.root(&blocks[20..]);
+        original.settle();
+        let own = match is_filled_in {
+            true => [blocks[25].writes(), vec![Write::Start(vec![blocks[25].info.block])]].concat(),
+            false => vec![Write::Lead(Slot(77))],
+        };
+        apply(&mut restored.frail.store, &own);
+
+        let imported = recovered(&restored);
+        imported.settle();
+        for mut found in [recovered(&imported), imported] {
+            let chain = found.reader.walk_chain(Slot(0)).map(Result::unwrap).take(28);
+            assert_eq!(
+                Vec::from_iter(chain),
+                Vec::from_iter(blocks[..28].iter().map(|it| it.info))
+            );
+            assert!(matches!(found.read(&blocks[5]), Err(Error::Damaged(_))));
+            let damaged = Vec::from_iter(blocks[..28].iter().filter(|it| found.read(it).is_err()));
+            assert!(damaged.len() <= 3);
+            damaged.iter().for_each(|it| apply(&mut found.frail.store, &it.writes()));
+            found.restart().assert_reads(&blocks[..28]);
+        }
+    }
+}
