@@ -30,7 +30,7 @@ impl Block {
         let sets = cast::shred(cast::leader(Slot(slot)), Slot(slot), parent, &bytes);
         let block = sets.last().unwrap().header().block().unwrap();
         let info = BlockInfo { block, parent, len: len as u32, signer: sets[0].header().signer };
-        let claim = Write::Block(info, sets.iter().map(|set| set.header().id()).collect());
+        let claim = Write::Block(info, sets.iter().map(|set| set.header().id()).collect(), None);
         let writes = sets.iter().map(|set| Write::Set(set.set())).chain([claim]).collect();
         Self { info, bytes, writes }
     }

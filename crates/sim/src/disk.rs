@@ -42,7 +42,7 @@ impl SimDisk {
             Write::Set(set) | Write::BulkSet(set) | Write::FinalSet(set) => {
                 transfer(set.data().len())
             }
-            Write::Witness(witness) => {
+            Write::Witness(witness) | Write::BulkWitness(witness) => {
                 transfer(witness.shred().map_or(SignedHeader::BYTES, |it| it.as_bytes().len()))
             }
             Write::Discard(_) => 0,
@@ -106,5 +106,5 @@ pub(crate) fn corrupt(store: &mut ModelStore, rng: &mut Rng) {
 }
 
 fn is_durable(write: &Write) -> bool {
-    write.set().is_none() && !matches!(write, Write::Witness(_) | Write::Discard(_))
+    write.set().is_none() && write.witness().is_none() && !matches!(write, Write::Discard(_))
 }

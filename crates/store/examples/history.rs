@@ -29,7 +29,7 @@ fn main() -> Result<(), Box<dyn Error>> {
             let block = header.block().ok_or("a short set ends its block")?;
             let parent = tip.replace(block);
             let info = BlockInfo { block, parent, len: header.len, signer: header.signer };
-            writes.extend([Write::Set(set), Write::Block(info, vec![header.id()])]);
+            writes.extend([Write::Set(set), Write::Block(info, vec![header.id()], None)]);
             path.push(block);
         }
         writes.push(Write::Root(path));

@@ -132,7 +132,7 @@ fn chain(blocks: u64, len: usize) -> Vec<Write> {
             writes.push(Write::Set(set));
         }
         let (block, signer) = (chain[chain.len() - 1], key.public());
-        writes.push(Write::Block(BlockInfo { block, parent, len: len as u32, signer }, ids));
+        writes.push(Write::Block(BlockInfo { block, parent, len: len as u32, signer }, ids, None));
         writes.extend(chain.iter().nth_back(ROOT_LAG).map(|&block| Write::Root(vec![block])));
     }
     writes
@@ -153,7 +153,7 @@ fn unsigned_chain(blocks: u64) -> impl Iterator<Item = Write> {
         let info = BlockInfo { block, parent: header.parent(), len: 100, signer: header.signer };
         unrooted.push(block);
         let root = (unrooted.len() == 2 * ROOT_LAG).then(|| unrooted.drain(..ROOT_LAG).collect());
-        [Write::Set(set), Write::Block(info, vec![header.id()])]
+        [Write::Set(set), Write::Block(info, vec![header.id()], None)]
             .into_iter()
             .chain(root.map(Write::Root))
     })

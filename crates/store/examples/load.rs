@@ -94,7 +94,7 @@ fn run(mut store: Store, blocks: &[Block], start: Instant) -> Times {
             times.cpu += cpu_time() - cpu;
         }
         let cpu = cpu_time();
-        timed(&[Write::Block(*info, sets.iter().map(|set| set.header().id()).collect())]);
+        timed(&[Write::Block(*info, sets.iter().map(|set| set.header().id()).collect(), None)]);
         times.complete.push(due.elapsed());
         times.root.push(timed(&[Write::Root(vec![info.block])]));
         times.cpu += cpu_time() - cpu;

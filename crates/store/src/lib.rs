@@ -22,7 +22,7 @@
 //! let set = shredder.next_set(b"a block").set();
 //! let block = set.header().block().expect("a short set is the last");
 //! let signer = set.header().signer;
-//! let claim = Write::Block(BlockInfo { block, parent: None, len: 7, signer }, vec![set.header().id()]);
+//! let claim = Write::Block(BlockInfo { block, parent: None, len: 7, signer }, vec![set.header().id()], None);
 //!
 //! let folder = tempfile::tempdir()?;
 //! Store::format(std::sync::Arc::new(OsDisk), folder.path(), cluster)?;

@@ -9,7 +9,7 @@ use kestrel_protocol::{
     RootedSigner, StoreReader, Unreadable, Write, WriteFailed,
 };
 use kestrel_shred::{
-    BlockId, BlockRef, EquivocationProof, Lane, Lanes, PerLane, PublicKey, Set, SetId,
+    BlockId, BlockRef, EquivocationProof, Lane, Lanes, PerLane, PublicKey, Set, SetId, Shred,
     SignedHeader, Slot, Witness,
 };
 use rustc_hash::FxHashMap;
@@ -91,7 +91,7 @@ impl ModelStore {
             _ if self.saves_only_state && !is_state => return Err(WriteFailed::Full),
             Write::Trial(_) => {}
             Write::Set(set) | Write::BulkSet(set) | Write::FinalSet(set) => self.put(set),
-            Write::Block(info, sets) => self.claim(info, sets)?,
+            Write::Block(info, sets, end) => self.claim(info, sets, end)?,
             Write::Root(path) | Write::Start(path) => {
                 require(path.iter().all(|&block| self.holds(block)))?;
                 self.notes.append(&mut self.unsaved_notes);
@@ -102,7 +102,7 @@ impl ModelStore {
                 require(self.holds(block) && self.precedes_chain(block))?;
                 self.make_rooted(block);
             }
-            Write::Witness(witness) => self.keep_witness(witness),
+            Write::Witness(witness) | Write::BulkWitness(witness) => self.keep_witness(witness),
             Write::Sync => self.unsynced.clear(),
             Write::Proof(proof) => _ = self.proofs.insert((proof.slot(), proof.signer()), proof),
             Write::Lead(slot) => self.led.insert(slot, self.root().map(|root| root.slot)),
@@ -129,8 +129,14 @@ impl ModelStore {
         self.sets.insert(id, set);
     }
 
-    fn claim(&mut self, info: BlockInfo, sets: Vec<SetId>) -> Result<(), WriteFailed> {
+    fn claim(
+        &mut self,
+        info: BlockInfo,
+        sets: Vec<SetId>,
+        end: Option<Shred>,
+    ) -> Result<(), WriteFailed> {
         require(sets.iter().all(|id| self.is_sound(id)))?;
+        end.into_iter().for_each(|end| self.keep_witness(Witness::Shred(end)));
         self.unsynced.clear();
         let mut loose = self.loose.remove(&info.block.slot).unwrap_or_default();
         loose.retain(|id| !sets.contains(id));

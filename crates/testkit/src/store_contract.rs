@@ -77,6 +77,7 @@ pub fn check<S: Subject>(mut new: impl FnMut() -> S) {
         the_proofs_of_a_slot_are_kept_by_their_signers,
         a_dropped_block_keeps_its_witnesses_and_leaves_no_others,
         a_witness_is_readable_at_once_and_no_header_replaces_a_shred,
+        the_shred_that_a_block_carries_is_a_witness_unless_the_block_is_rooted,
         the_sets_of_a_rooted_block_keep_no_witnesses,
         a_slot_has_its_latest_note,
         every_witness_is_kept_and_the_latest_slots_are_listed,
@@ -289,6 +290,20 @@ fn a_witness_is_readable_at_once_and_no_header_replaces_a_shred(store: &mut dyn 
     assert_eq!(witnesses_of(store, 3), kept);
 }
 
+fn the_shred_that_a_block_carries_is_a_witness_unless_the_block_is_rooted(store: &mut dyn Subject) {
+    let (pruned, rooted) = (Block::new(3, None, b"a"), Block::new(4, None, b"b"));
+    let writes = |block: &Block| {
+        let (sets, end) = (block.sets.iter().map(|set| set.header().id()), &shreds_of(block)[1]);
+        [block.set_writes(), vec![Write::Block(block.info, sets.collect(), end.shred().cloned())]]
+            .concat()
+    };
+    apply(store, [writes(&pruned), writes(&rooted)].concat());
+    apply(store, [Write::Root(vec![rooted.id()]), pruned.prune()]);
+    apply(store, writes(&rooted));
+    assert_eq!(store.reopen().witnessed, [Slot(3)]);
+    assert_eq!(witnesses_of(store, 3), shreds_of(&pruned)[1..]);
+}
+
 fn the_sets_of_a_rooted_block_keep_no_witnesses(store: &mut dyn Subject) {
     let rooted = Block::new(3, None, b"a");
     apply(store, shreds_of(&rooted).map(Write::Witness));
@@ -426,7 +441,7 @@ impl Block {
     }
 
     fn claim(&self) -> Write {
-        Write::Block(self.info, self.sets.iter().map(|set| set.header().id()).collect())
+        Write::Block(self.info, self.sets.iter().map(|set| set.header().id()).collect(), None)
     }
 
     fn writes(&self) -> Vec<Write> {

@@ -80,11 +80,12 @@ fn write_chain(network: &Network, slots: u64) -> Result<Vec<Option<BlockId>>> {
         let sets = Vec::from_iter(shredder.sets(&bytes).map(|coded| coded.set()));
         let block = sets.last().and_then(|set| set.header().block()).expect("a block has an end");
         let info = BlockInfo { block, parent, len: bytes.len() as u32, signer: key.public() };
-        let claim = Write::Block(info, sets.iter().map(|set| set.header().id()).collect());
+        let claim = Write::Block(info, sets.iter().map(|set| set.header().id()).collect(), None);
         writes.extend(sets.into_iter().map(Write::Set).chain([claim]));
         *tip = Some(block.id);
         if writes.len() >= 256 || place.0 + 1 == places {
-            let claimed = |it: &_| if let Write::Block(it, _) = it { Some(it.block) } else { None };
+            let claimed =
+                |it: &_| if let Write::Block(it, ..) = it { Some(it.block) } else { None };
             let mut paths = Vec::from_iter(writes.iter().filter_map(claimed));
             paths.sort_by_key(|block| cluster.lanes().lane_of(block.slot));
             writes.push(Write::Root(paths));

@@ -24,7 +24,7 @@ async fn set_root_sees_its_block_rooted_although_thousands_connect_at_once() {
         let set = shredder.next_set(&[]);
         let block = set.header().block().unwrap();
         let info = BlockInfo { block, parent: tip.replace(block), len: 0, signer: leader.public() };
-        [Write::Set(set.set()), Write::Block(info, vec![block.id.into()])]
+        [Write::Set(set.set()), Write::Block(info, vec![block.id.into()], None)]
     }));
     let start = |node, blocks: &[[Write; 2]]| {
         let disk = Arc::new(FrailDisk::default());

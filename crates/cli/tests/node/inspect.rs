@@ -34,7 +34,7 @@ fn fixture<const N: usize>(slots: [u64; N]) -> (TempDir, [BlockRef; N]) {
         let set = cut.next_set(b"bytes").set();
         let block = set.header().block().unwrap();
         let info = BlockInfo { block, parent: None, len: 5, signer: leader.public() };
-        let claim = Write::Block(info, vec![block.id.into()]);
+        let claim = Write::Block(info, vec![block.id.into()], None);
         assert!(store.apply(&[Write::Set(set), claim]).iter().all(Result::is_ok));
         block
     });

@@ -22,7 +22,7 @@ fn verifying_with_an_archive_finds_that_its_objects_are_lost() {
         let set = shredder.next_set(b"a block").set();
         let (header, block) = (*set.header(), set.header().block().unwrap());
         let info = BlockInfo { block, parent, len: header.len, signer: header.signer };
-        let claim = Write::Block(info, vec![header.id()]);
+        let claim = Write::Block(info, vec![header.id()], None);
         let results = store.apply(&[Write::Set(set), claim, Write::Root(vec![block])]);
         assert!(results.iter().all(Result::is_ok));
         while archiver.step().unwrap() {}

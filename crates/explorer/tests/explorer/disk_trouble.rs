@@ -264,7 +264,6 @@ fn a_node_that_is_far_behind_a_halt_stays_within_its_limit_however_long_a_slow_a
 
 // Bug 321.
 #[test]
-#[should_panic(expected = "over its limit")]
 fn a_node_on_an_old_backup_fills_the_gaps_between_its_recent_blocks_within_its_limit() {
     for schedule in [ScheduleKind::Clock, ScheduleKind::Consensus] {
         let (mut net, limit) = (Net::new(schedule), 340_000);
@@ -958,7 +957,7 @@ impl Net {
         let info = BlockInfo { block, parent, len: header.len, signer };
         let disk = Arc::new(self.disk().clone());
         let mut store = kestrel_testkit::open_store(disk, Path::new("/data"), id);
-        let results = store.apply(&[Write::Set(set), Write::Block(info, vec![header.id()])]);
+        let results = store.apply(&[Write::Set(set), Write::Block(info, vec![header.id()], None)]);
         assert!(results.iter().all(Result::is_ok));
         drop(store);
         self.processes.push(self.start(TROUBLED));

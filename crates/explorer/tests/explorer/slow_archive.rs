@@ -172,7 +172,7 @@ fn archive_chain(
         let sets = Vec::from_iter(bytes.chunks(set_bytes).map(cut));
         let block = sets.last().unwrap().header().block().unwrap();
         let info = BlockInfo { block, parent, len: len as u32, signer: leader.public() };
-        let claim = Write::Block(info, sets.iter().map(|set| set.header().id()).collect());
+        let claim = Write::Block(info, sets.iter().map(|set| set.header().id()).collect(), None);
         let writes = sets.into_iter().map(Write::Set).chain([claim, Write::Root(vec![block])]);
         let writes = Vec::from_iter(writes);
         for ((archiver, store), disk) in stores.iter_mut().zip(disks) {

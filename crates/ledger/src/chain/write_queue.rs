@@ -173,7 +173,7 @@ impl WriteQueue {
         write: &Write,
         result: Result<(), WriteFailed>,
     ) {
-        if matches!(write, Write::Witness(_) | Write::Sync) {
+        if matches!(write, Write::Witness(_) | Write::BulkWitness(_) | Write::Sync) {
             // These have an event of their own, and must not hold back the repair that frees a full disk.
             return;
         }
@@ -197,14 +197,14 @@ impl WriteQueue {
         // A full disk still overwrites its state in place, and takes the next finalized block from its reserve.
         // A set proves nothing, since the store may have it already, or only buffer it.
         let took_space = match write {
-            Write::Block(info, _) => !self.reserved_for.contains(&info.block.id.into()),
+            Write::Block(info, ..) => !self.reserved_for.contains(&info.block.id.into()),
             Write::Proof(..) | Write::Epoch(_) | Write::Trial(_) => true,
             _ => false,
         };
         if result.is_err() {
             let set = match write {
                 Write::FinalSet(set) => Some(set.header().id()),
-                Write::Block(info, _) => Some(info.block.id.into()),
+                Write::Block(info, ..) => Some(info.block.id.into()),
                 _ => None,
             };
             if set.is_some_and(|set| self.reserved_for.contains(&set)) {

@@ -4,8 +4,8 @@
 use kestrel_broadcast::leader::led_slots::LedSlots;
 use kestrel_link::cluster::epoch::{EpochDigest, EpochSpec};
 use kestrel_shred::{
-    BlockId, BlockInfo, BlockRef, EquivocationProof, Lanes, PublicKey, Set, SetId, SignedHeader,
-    Slot, Witness,
+    BlockId, BlockInfo, BlockRef, EquivocationProof, Lanes, PublicKey, Set, SetId, Shred,
+    SignedHeader, Slot, Witness,
 };
 
 /// What the client has told the node, and a restart must not undo.
@@ -97,7 +97,7 @@ impl Dropped {
 /// How many of the latest slots with [witnesses](Write::Witness) a node keeps in mind. It asks the store for the others.
 pub const KEPT_WITNESSES: usize = 1024;
 
-/// One change to the store. Every write except a set, `Witness` and `Discard` must be durable
+/// One change to the store. Every write except a set, a witness and `Discard` must be durable
 /// before it is acknowledged. Any write may be repeated, and a write that fails must leave everything
 /// else as it was.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -114,7 +114,9 @@ pub enum Write {
     /// Make a block of these sets, given in order. The write fails if any of the sets is not held.
     /// If the block is already held, this replaces its damaged sets, and a rooted block stays
     /// rooted. If it is the parent of the rooted chain's first block, the chain now begins with it.
-    Block(BlockInfo, Vec<SetId>),
+    ///
+    /// The shred is of the last set. It is kept as a [witness](Self::Witness), and the write fails unless that is durable too.
+    Block(BlockInfo, Vec<SetId>, Option<Shred>),
     /// Append these held blocks, oldest first, to the rooted chains of their lanes: all of them, or none.
     Root(Vec<BlockRef>),
     /// The same for a node that joins late: a lane's chain is empty, and the first of its blocks may
@@ -132,6 +134,8 @@ pub enum Write {
     /// may forget a slot's witnesses once all of them are of its rooted block. A witness is durable once a later
     /// `Block` or `Sync` has succeeded, if no write but a `Set` has failed in between, and once the store is closed.
     Witness(Witness),
+    /// The same for a witness that comes long after its slot, among many. A store that is at its limit may put it off.
+    BulkWitness(Witness),
     /// Make the earlier witnesses durable.
     Sync,
     /// Note who led this slot, in place of any earlier note. It is kept for ever, unless the slot's block is rooted. If the
@@ -160,6 +164,14 @@ impl Write {
             _ => None,
         }
     }
+
+    /// The witness that this write keeps by itself, whichever of the two kinds it is.
+    pub fn witness(&self) -> Option<&Witness> {
+        match self {
+            Self::Witness(witness) | Self::BulkWitness(witness) => Some(witness),
+            _ => None,
+        }
+    }
 }
 
 /// A write did not take effect. The driver logs why.
@@ -167,6 +179,8 @@ impl Write {
 pub enum WriteFailed {
     /// The disk has no room for it. A smaller write may succeed.
     Full,
+    /// The store is at its limit, and has put off a [`Write::BulkWitness`]. This is no fault.
+    PutOff,
     Other,
 }
 

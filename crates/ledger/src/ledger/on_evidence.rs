@@ -11,7 +11,9 @@ use kestrel_link::Link;
 use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::outcome::DropReason;
 use kestrel_link::time::Time;
-use kestrel_shred::{BlockRef, EquivocationProof, PublicKey, Shred, SignedHeader, Slot, Witness};
+use kestrel_shred::{
+    BlockInfo, BlockRef, EquivocationProof, PublicKey, Shred, SignedHeader, Slot, Witness,
+};
 
 use crate::equivocation::comparison::Comparison;
 use crate::equivocation::leaders::StoredLeader;
@@ -231,7 +233,7 @@ impl Ledger {
     /// Keeps a shred that the broadcast has shown on.
     pub(super) fn keep_shown(&mut self, broadcast: &Broadcast, shred: Shred) {
         let slot = shred.signed_header().slot;
-        self.witnesses.keep(&mut self.out, Witness::Shred(shred));
+        self.witnesses.keep(&mut self.out, Witness::Shred(shred), false);
         if self.has_stored_version(slot) {
             self.compare(broadcast, slot, 0);
         }
@@ -296,7 +298,13 @@ impl Ledger {
 impl Ledger {
     /// Has the store keep the header of a set that is about to enter memory, and the whole `shred` if the set
     /// ends a block or is not tied to the set before it. So every header has a shred of its own version.
-    pub(super) fn keep_witness(&mut self, broadcast: &Broadcast, shred: Shred, is_tied: bool) {
+    pub(super) fn keep_witness(
+        &mut self,
+        link: &Link,
+        broadcast: &Broadcast,
+        shred: Shred,
+        is_tied: bool,
+    ) {
         let header = *shred.signed_header();
         if self.wants.is_refetching(header.slot) && broadcast.fetcher.trust(header.id()).is_named()
         {
@@ -309,8 +317,19 @@ impl Ledger {
         };
         // A proof on disk says all that further versions could.
         if !self.equivocations.is_saved((header.slot, header.signer)) {
-            self.witnesses.keep(&mut self.out, witness);
+            let is_bulk = self.is_bulk(link, broadcast, &header);
+            self.witnesses.keep(&mut self.out, witness, is_bulk);
         }
+    }
+
+    /// The shred that a whole block's own write carries, unless the block is held or final, or its slot is proved already.
+    /// Any two whole versions conflict in their last sets. So no version that the client is told of is ever forgotten.
+    pub(super) fn witness_of_end(&self, broadcast: &Broadcast, info: BlockInfo) -> Option<Shred> {
+        let BlockInfo { block, signer, .. } = info;
+        let is_needed =
+            self.forks.lacks(block) && !self.equivocations.is_saved((block.slot, signer));
+        let ends_block = |it: &&Shred| it.signed_header().block() == Some(block);
+        broadcast.witnesses(block.slot).find(ends_block).filter(|_| is_needed).cloned()
     }
 
     /// Compares a block that has just been completed with any other version, and shows it to a few peers

@@ -16,7 +16,9 @@ impl Ledger {
     pub fn handle_output(&mut self, link: &mut Link, broadcast: &mut Broadcast, output: Output) {
         let now = link.env.now;
         match output {
-            Output::SetSeen { shred, is_tied } => self.keep_witness(broadcast, shred, is_tied),
+            Output::SetSeen { shred, is_tied } => {
+                self.keep_witness(link, broadcast, shred, is_tied)
+            }
             Output::Set(coded) => self.offer_set(link, broadcast, coded.set()),
             Output::Whole(info) => self.store_block(link, broadcast, info),
             Output::Invalid(slot) => {

@@ -66,7 +66,7 @@ impl Ledger {
             if self.forks.lacks(block) && !link.env.rules_out(&info) {
                 self.out.emit(Event::Verified(info));
             }
-            self.out.write(Write::Block(info, sets));
+            self.out.write(Write::Block(info, sets, self.witness_of_end(broadcast, info)));
         }
     }
 
@@ -76,7 +76,7 @@ impl Ledger {
     }
 
     /// Whether a set can wait for room (D8).
-    fn is_bulk(&self, link: &Link, broadcast: &Broadcast, header: &Header) -> bool {
+    pub(super) fn is_bulk(&self, link: &Link, broadcast: &Broadcast, header: &Header) -> bool {
         let (slot, assembly) = (header.slot, &broadcast.ingest.assembly);
         assembly.find(slot, Some(header.number), header.id()).is_none_or(|it| it.repaired)
             && self
@@ -123,7 +123,7 @@ impl Ledger {
         let is_lost = |info: &BlockInfo| {
             self.forks.lacks(info.block) && self.forks[info.block.slot].is_dead_end(info.parent)
         };
-        if !matches!(&write, Write::Block(info, _) if is_lost(info)) {
+        if !matches!(&write, Write::Block(info, ..) if is_lost(info)) {
             self.write_queue.handle_write_result(env, out, &write, result);
         }
         self.witnesses.handle_write_result(out, &write, result);
@@ -144,8 +144,8 @@ impl Ledger {
                 link.out.count(Counter::UnstoredSets);
                 broadcast.ingest.assembly.reset_set(header.slot, header.number, header.id());
             }
-            (Write::Block(info, _), Ok(())) => self.completed(link, broadcast, info),
-            (Write::Block(info, sets), Err(_)) => {
+            (Write::Block(info, ..), Ok(())) => self.completed(link, broadcast, info),
+            (Write::Block(info, sets, _), Err(_)) => {
                 (0..).zip(sets).for_each(|(n, id)| {
                     broadcast.ingest.assembly.reset_set(info.block.slot, n, id)
                 });
@@ -163,7 +163,7 @@ impl Ledger {
                     self.compare_witnessed(broadcast, block.slot, SHOWN_TO);
                 }
             }
-            (Write::Witness(_) | Write::Sync, _) => {}
+            (Write::Witness(_) | Write::BulkWitness(_) | Write::Sync, _) => {}
             // The store keeps trying to save a note whose write failed.
             (Write::NoteLeader(slot, _), _) => {
                 self.equivocations.leader_noted(out, slot);

@@ -39,7 +39,8 @@ impl Block {
     }
 
     pub fn into_writes(self) -> impl Iterator<Item = Write> {
-        let claim = Write::Block(self.0, self.1.iter().map(|set| set.header().id()).collect());
+        let claim =
+            Write::Block(self.0, self.1.iter().map(|set| set.header().id()).collect(), None);
         self.1.into_iter().map(Write::Set).chain([claim])
     }
 }

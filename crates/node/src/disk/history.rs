@@ -408,7 +408,8 @@ mod tests {
             let set = shredder.sets(b"small").next().unwrap().set();
             let (block, id) = (set.header().block().unwrap(), set.header().id());
             let info = BlockInfo { block, parent, len: 5, signer: key.public() };
-            let writes = [Write::Set(set), Write::Block(info, vec![id]), Write::Root(vec![block])];
+            let writes =
+                [Write::Set(set), Write::Block(info, vec![id], None), Write::Root(vec![block])];
             assert!(store.apply(&writes).iter().all(Result::is_ok));
             parent = Some(block);
         }

@@ -94,7 +94,7 @@ pub(crate) fn write(
 }
 
 pub(super) fn is_mid_block(write: &Write) -> bool {
-    matches!(write, Write::Witness(_))
+    write.witness().is_some()
         || matches!(write, Write::Set(set) if set.header().number > 0 && !set.header().last)
 }
 
@@ -229,7 +229,7 @@ mod tests {
             let set = cut.next_set(b"bytes").set();
             let block = set.header().block().unwrap();
             let info = BlockInfo { block, parent, len: 5, signer: key.public() };
-            let claim = Write::Block(info, vec![block.id.into()]);
+            let claim = Write::Block(info, vec![block.id.into()], None);
             let writes = [Write::Set(set), claim, Write::Root(vec![block])];
             assert!(store.apply(&writes).iter().all(Result::is_ok));
             parent = Some(block);

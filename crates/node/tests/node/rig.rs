@@ -184,5 +184,5 @@ pub fn block_writes(set: &CodedSet) -> [Write; 2] {
     let header = set.header();
     let (block, parent) = (header.block().unwrap(), header.parent());
     let info = BlockInfo { block, parent, len: header.len, signer: header.signer };
-    [Write::Set(set.set()), Write::Block(info, vec![header.id()])]
+    [Write::Set(set.set()), Write::Block(info, vec![header.id()], None)]
 }

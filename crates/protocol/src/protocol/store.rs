@@ -51,7 +51,7 @@ impl Protocol {
     ) {
         self.advance_to(now);
         let new_block = match &write {
-            Write::Block(info, _) if !self.ledger.holds(info.block) => Some(info.block),
+            Write::Block(info, ..) if !self.ledger.holds(info.block) => Some(info.block),
             _ => None,
         };
         self.ledger.handle_write_result(&mut self.link, &mut self.broadcast, write, result);

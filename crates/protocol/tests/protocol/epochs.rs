@@ -58,7 +58,7 @@ fn fetch_stale_chain(net: &mut Net, slots: &[u64], mut parent: Option<BlockRef>)
         let sets = Net::of(1).shred(slot, parent, b"by id");
         let info = BlockInfo { block: id_of(&sets), parent, len: 5, signer: key(0).public() };
         disk.apply(Write::Set(sets[0].set())).unwrap();
-        disk.apply(Write::Block(info, vec![sets[0].header().id()])).unwrap();
+        disk.apply(Write::Block(info, vec![sets[0].header().id()], None)).unwrap();
         chain.push(*parent.insert(info.block));
     }
     net.restart(0, disk);

@@ -412,7 +412,7 @@ fn an_ended_set_is_forgotten_only_once_the_leaders_of_its_witnesses_are_noted() 
     let info = BlockInfo { block, parent: None, len: 1, signer: key(0).public() };
     let rooting = [
         Write::Set(sets[0].set()),
-        Write::Block(info, vec![block.id.into()]),
+        Write::Block(info, vec![block.id.into()], None),
         Write::Root(vec![block]),
     ];
     for write in epochs.map(Write::Epoch).chain(rooting) {

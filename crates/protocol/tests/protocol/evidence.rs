@@ -215,6 +215,11 @@ fn two_versions_that_outrun_the_opening_under_another_leader_leave_no_proof() {
 
 /// A node whose engine has stalled is sent large blocks up to slot `end`, and among them two versions of slot 20.
 fn stall_until(end: u64) -> (Net, [Vec<CodedSet>; 2]) {
+    stall(10, end)
+}
+
+/// The same, if the blocks before those versions end at slot `gap`. Each has 62 sets.
+fn stall(gap: u64, end: u64) -> (Net, [Vec<CodedSet>; 2]) {
     let (schedule, leaders) = (ScheduleKind::Consensus, Vec::new());
     let mut file = ValidatorFile { schedule, leaders, max_block_bytes: 200_000, ..file([1; 4]) };
     file.protocol.coding = CodingRule::new(2, 2).unwrap();
@@ -225,7 +230,7 @@ fn stall_until(end: u64) -> (Net, [Vec<CodedSet>; 2]) {
             sets.iter().for_each(|set| send(net, 1, Route::LATER_WAVE, set));
         }
     };
-    send_blocks(&mut net, 1..10);
+    send_blocks(&mut net, 1..gap);
     let versions = versions(&net, 20, [3, 3], 2);
     versions.iter().flatten().for_each(|set| send(&mut net, 1, Route::LATER_WAVE, set));
     send_blocks(&mut net, 21..end);
@@ -245,14 +250,20 @@ fn large_blocks_that_outrun_their_openings_keep_out_no_version_of_a_later_slot()
 
 // Bug 931.
 #[test]
-#[should_panic(expected = "is_proved")]
-fn a_restart_during_a_long_stall_forgets_no_version() {
-    let (mut net, versions) = stall_until(60);
-    net.run(2000);
-    net.restart(1, net.nodes[1].disk.clone());
-    open_at(&mut net, 1, 20, HOSTILE);
-    net.run(5000);
-    assert!(is_proved(&mut net, &versions));
+fn a_restart_during_a_long_stall_keeps_the_versions_within_the_ration_of_256_sets() {
+    for (blocks_before, is_within) in [(4, true), (5, false)] {
+        let (mut net, versions) = stall(1 + blocks_before, 60);
+        net.run(2000);
+        net.restart(1, net.nodes[1].disk.clone());
+        open_at(&mut net, 1, 20, HOSTILE);
+        net.run(5000);
+        assert_eq!(is_proved(&mut net, &versions), is_within, "after {blocks_before} blocks");
+        // What has been forgotten was never used, and is like a lost packet.
+        assert!(net.nodes[1].when(|it| matches!(it, Event::Complete { .. })).is_none());
+        versions.iter().flatten().for_each(|set| send(&mut net, 1, Route::LATER_WAVE, set));
+        net.run(5000);
+        assert!(is_proved(&mut net, &versions));
+    }
 }
 
 // Bug 931.
@@ -411,30 +422,31 @@ fn send_while_comparisons_hang(net: &mut Net, sets: &[CodedSet]) {
     }
 }
 
-/// Node 1 ends just after such a burst of second versions.
-fn end_while_comparisons_hang(is_clean: bool) {
+/// Node 1 ends just after such a burst of 400 second versions. Returns how many of them are on its disk.
+fn end_while_comparisons_hang(is_clean: bool) -> usize {
     let (mut net, rivals) = rivals_of_rooted_blocks();
     send_while_comparisons_hang(&mut net, &rivals);
-    if is_clean {
-        net.with(1, |protocol, _| protocol.save_evidence());
+    let is_kept = |disk: &mut Disk, header: &SignedHeader| {
+        disk.witnesses(header.slot).iter().any(|it| it.header().id() == header.id())
+    };
+    match is_clean {
+        true => net.with(1, |protocol, _| protocol.save_evidence()),
+        false => net.nodes[1].disk.lose_unsaved(),
     }
-    for header in rivals.iter().map(CodedSet::header) {
-        let kept = net.nodes[1].disk.witnesses(header.slot);
-        assert!(kept.iter().any(|it| it.header().id() == header.id()), "one is lost");
-    }
+    rivals.iter().filter(|set| is_kept(&mut net.nodes[1].disk, set.header())).count()
 }
 
 // Bug 1232.
 #[test]
 fn a_stop_keeps_a_burst_of_second_versions_whose_comparisons_hang() {
-    end_while_comparisons_hang(true);
+    assert_eq!(end_while_comparisons_hang(true), 400);
 }
 
-// Bug 1393.
+// Bug 1393. The next test shows why the others wait in memory.
 #[test]
-#[should_panic(expected = "one is lost")]
-fn a_crash_loses_none_of_a_burst_of_second_versions_whose_comparisons_hang() {
-    end_while_comparisons_hang(false);
+fn a_crash_keeps_256_of_a_burst_of_second_versions_whose_comparisons_hang() {
+    let kept = end_while_comparisons_hang(false);
+    assert!(kept >= 256, "{kept} are kept");
 }
 
 // Bug 1393.
@@ -521,9 +533,8 @@ fn a_version_that_comes_before_its_epoch_survives_a_restart() {
 
 // Bug 1497.
 #[test]
-#[should_panic(expected = "after 8200 more sets")]
-fn versions_that_come_before_their_epoch_are_proved_however_many_sets_follow() {
-    for more in [8000, 8200] {
+fn versions_beyond_the_ration_wait_for_their_epoch_until_8192_more_sets_have_come() {
+    for (more, is_within) in [(8190, true), (8200, false)] {
         let mut net = Net::until(0, 4);
         let flood = |net: &mut Net, slots: std::ops::Range<u64>| {
             for slot in slots {
@@ -540,21 +551,14 @@ fn versions_that_come_before_their_epoch_are_proved_however_many_sets_follow() {
         (0..4)
             .for_each(|node| net.with(node, |it, now| it.add_epoch(now, longer.clone())).unwrap());
         net.run(10_000);
-        assert!(is_proved(&mut net, &versions), "after {more} more sets");
+        assert_eq!(is_proved(&mut net, &versions), is_within, "after {more} more sets");
     }
 }
 
-// Bug 80.
+// Bugs 80 and 1498. A third of the stake may be hostile, and may have made the key up.
 #[test]
 fn a_node_without_a_slots_epoch_takes_its_proof_from_over_a_third_of_the_stake_and_from_no_less() {
     assert_eq!([2, 3].map(aware_of_a_leavers_proof), [2, 6]);
-}
-
-// Bug 1498. The test above shows why not: a third of the stake may be hostile, and may have made the key up.
-#[test]
-#[should_panic(expected = "some nodes lack the proof")]
-fn a_node_without_a_slots_epoch_gets_the_proof_that_a_third_of_the_stake_has() {
-    assert_eq!(aware_of_a_leavers_proof(2), 6, "some nodes lack the proof");
 }
 
 /// How many of six nodes get a proof against a key that only so many `holders` know of.
@@ -617,7 +621,7 @@ fn is_connected_despite_four_more_versions(hostile: &[u64]) -> bool {
             let (block, signer) = (id_of(&sets), key(HOSTILE).public());
             let info = BlockInfo { block, parent: None, len: 1, signer };
             disk.apply(Write::Set(sets[0].set())).unwrap();
-            disk.apply(Write::Block(info, vec![block.id.into()])).unwrap();
+            disk.apply(Write::Block(info, vec![block.id.into()], None)).unwrap();
         }
         net.run_to_slot(slot);
         let right = sign(&net, HOSTILE, slot, tip, b"right");
@@ -647,19 +651,50 @@ fn nor_do_those_of_two_blocks_in_a_row_keep_out_its_grandparent() {
 
 // Bug 86.
 #[test]
-#[should_panic(expected = "the witness was never written")]
-fn a_version_that_came_on_a_full_disk_survives_a_restart() {
-    let mut net = cluster(ScheduleKind::Clock, true, 1);
-    let versions = versions(&net, 1, [2, 2], 0);
-    net.run_to_slot(1);
-    (net.nodes[1].linked, net.nodes[1].disk.full) = (false, true);
-    send(&mut net, 1, Route::LATER_WAVE, &versions[0][0]);
-    net.run(30_000);
-    net.nodes[1].disk.full = false;
-    net.restart(1, net.nodes[1].disk.clone());
-    send(&mut net, 1, Route::LATER_WAVE, &versions[1][0]);
-    net.run(10_000);
-    assert!(is_proved(&mut net, &versions), "the witness was never written");
+fn a_version_that_came_on_a_full_disk_is_unconfirmed_and_reported_and_is_proved_if_room_comes() {
+    for has_room_before_the_crash in [true, false] {
+        let mut net = cluster(ScheduleKind::Clock, true, 1);
+        let versions = versions(&net, 1, [1, 1], 0);
+        net.run_to_slot(1);
+        (net.nodes[1].linked, net.nodes[1].disk.full) = (false, true);
+        send(&mut net, 1, Route::LATER_WAVE, &versions[0][0]);
+        net.run(30_000);
+        assert!(net.nodes[1].saw(&Event::EvidenceUnsaved(Slot(1))));
+        assert_eq!(net.nodes[1].completed(id_of(&versions[0])), None);
+        net.nodes[1].disk.full = false;
+        net.run(if has_room_before_the_crash { 2000 } else { 0 });
+        net.restart(1, net.nodes[1].disk.clone());
+        send(&mut net, 1, Route::LATER_WAVE, &versions[1][0]);
+        net.run(10_000);
+        assert_eq!(is_proved(&mut net, &versions), has_room_before_the_crash);
+    }
+}
+
+// Bug 2003.
+#[test]
+fn an_overloaded_node_whose_disk_is_sound_keeps_every_set_that_it_reads_late() {
+    let (mut file, leaders) = (file([1; 16]), 16);
+    (file.lanes, file.slots_per_leader) = (Lanes::new(leaders).unwrap(), 0);
+    file.leaders = (0..leaders as usize).map(|it| key(it).public()).collect();
+    let mut net = launch(file);
+    net.nodes.iter_mut().for_each(|node| (node.linked, node.paused) = (false, true));
+    net.run_to_slot(520 * leaders);
+    net.nodes[1].paused = false;
+    let places = Vec::from_iter((0..500 * leaders).filter(|place| place % leaders != 1));
+    // The store answers every write at once, but the node hears of that only in its next long turn.
+    net.nodes[1].stalled = Some(Vec::new());
+    for turn in places.chunks(400) {
+        for &place in turn {
+            let sets = sign(&net, (place % leaders) as usize, place, None, b"late");
+            net.inject(HOSTILE, 1, Body::Shred(Route::LATER_WAVE, sets[0].shred(0).into()));
+        }
+        net.run(250);
+        (0..net.nodes[1].stalled.as_ref().unwrap().len()).for_each(|_| net.apply_one_write(1));
+    }
+    net.unstall(1);
+    assert_eq!(net.nodes[1].when(|it| matches!(it, Event::EvidenceUnsaved(_))), None);
+    let lost = places.iter().filter(|&&it| net.nodes[1].disk.witnesses(Slot(it)).is_empty());
+    assert_eq!(Vec::from_iter(lost), [&0; 0]);
 }
 
 const ROUTES: [Route; 4] = [Route::LATER_WAVE, Route::Push, Route::Repair, Route::Evidence];
@@ -677,7 +712,7 @@ fn upset(net: &mut Net, rng: &mut fastrand::Rng, place: u64) {
             net.nodes[node].paused = false;
         }
         2 => {
-            // A crash may lose its last second, which is bug 709.
+            // A crash may lose the last second of a version that is not completed (E1).
             net.run(1100);
             net.restart(node, net.nodes[node].disk.clone());
         }
@@ -768,8 +803,7 @@ fn a_late_joiner_gets_the_proof_of_a_slot_before_its_start() {
 
 // Bug 1498.
 #[test]
-#[should_panic(expected = "the others refuse it")]
-fn nodes_without_a_slots_epoch_take_its_proof_from_a_single_holder() {
+fn nodes_take_a_proof_from_its_single_holder_once_they_are_given_the_slots_epoch() {
     const LEAVER: usize = 9;
     let mut net = Net::until(0, 6);
     let members = net.cluster.epochs()[0].spec().validators.clone();
@@ -779,10 +813,13 @@ fn nodes_without_a_slots_epoch_take_its_proof_from_a_single_holder() {
         net.with(node, |it, now| it.add_epoch(now, present)).unwrap();
     }
     let missed = EpochSpec::new(Slot(1)..=Slot(1), vec![validator(LEAVER, 1)]);
-    net.with(1, |it, now| it.add_epoch(now, missed)).unwrap();
+    net.with(1, |it, now| it.add_epoch(now, missed.clone())).unwrap();
     send_proof(&mut net, 1, LEAVER, 1);
     net.run(60_000);
     let is_aware = |node: &Node| !node.disk.recovered().proofs.is_empty();
     assert!(is_aware(&net.nodes[1]));
+    assert_eq!(net.nodes.iter().filter(|it| is_aware(it)).count(), 1, "the key may be made up");
+    (0..6).for_each(|node| net.with(node, |it, now| it.add_epoch(now, missed.clone())).unwrap());
+    net.run(60_000);
     assert!(net.nodes.iter().all(is_aware), "the others refuse it");
 }

@@ -183,7 +183,7 @@ impl Import<'_> {
         let mut copies = claims.iter().map(|&(object, link)| self.read_block(object, link));
         let Some(sets) = copies.find_map(Result::transpose).transpose()? else { return Ok(false) };
         let (info, ids) = (claims[0].1.info, sets.iter().map(|set| set.header().id()).collect());
-        self.writes.extend(sets.into_iter().map(Write::Set).chain([Write::Block(info, ids)]));
+        self.writes.extend(sets.into_iter().map(Write::Set).chain([Write::Block(info, ids, None)]));
         self.bytes += info.len.max(LEAST_BYTES);
         if self.bytes >= BATCH_BYTES {
             self.commit()?;

@@ -16,7 +16,7 @@ const SEGMENT_BYTES: [u64; 2] = [32 << 10, 8 << 20];
 /// While bulk writes wait, room is made for this many segments at once, since each move takes several calls.
 const SEGMENTS_FOR_BULK: u64 = SHARE / 2;
 
-/// The witnesses of the sets that repair asks for at once take about this much, and are never put off.
+/// The witnesses of the sets that repair asks for at once take about this much, which bulk sets leave to them.
 const WITNESS_BYTES: u64 = 1 << 20;
 
 /// Once a disk has been full, the witnesses that wait for a root may come to this share of it, or to so many bytes. Each
@@ -98,6 +98,21 @@ impl Limit {
         now >= *self.waiting_since.get_or_insert(now) + wait && !is_low && !is_history
     }
 
+    /// The same for a bulk witness, if `shown` of those bytes are of entries that wait for a commit. It may take half of
+    /// what bulk sets leave to witnesses, and never waits for an archive that fails. Beyond that a commit takes at most a
+    /// segment of them, since none can move before it.
+    pub(crate) fn admits_bulk_witness(
+        &mut self,
+        now: Instant,
+        local_bytes: u64,
+        shown: u64,
+        len: u64,
+    ) -> bool {
+        local_bytes.saturating_add(len) <= self.room_for_bulk() + self.for_witnesses() / 2
+            || self.is_archive_failing
+            || (shown < self.segment_bytes() && self.admits(now, local_bytes, len, false))
+    }
+
     /// Notes that so many bytes have moved to the archive. If live writes keep the store over its limit, bulk
     /// writes still get half of that, and so never stop.
     pub fn note_moved(&mut self, bytes: u64) {
@@ -175,7 +190,11 @@ impl Limit {
     fn room_for_bulk(&self) -> u64 {
         let for_outage = if self.is_archive_failing { self.headroom_bytes } else { 0 };
         let for_live = (self.headroom() / 4).max(for_outage.min(self.bytes / 4));
-        self.bytes - for_live.max(WITNESS_BYTES.min(self.bytes / 3))
+        self.bytes - for_live.max(self.for_witnesses())
+    }
+
+    fn for_witnesses(&self) -> u64 {
+        WITNESS_BYTES.min(self.bytes / 3)
     }
 
     fn headroom(&self) -> u64 {

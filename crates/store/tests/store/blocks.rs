@@ -50,7 +50,13 @@ impl Block {
     }
 
     pub fn claim(&self) -> Write {
-        Write::Block(self.info, self.sets.iter().map(|set| set.header().id()).collect())
+        Write::Block(self.info, self.sets.iter().map(|set| set.header().id()).collect(), None)
+    }
+
+    /// The claim of a node that is about to confirm the block, which carries a shred of the last set.
+    pub fn witnessed_claim(&self) -> Write {
+        let end = CodedSet::encode(self.sets.last().unwrap()).unwrap().shred(0).into();
+        Write::Block(self.info, self.sets.iter().map(|set| set.header().id()).collect(), Some(end))
     }
 
     /// The writes of the next finalized block, which may take the reserve.

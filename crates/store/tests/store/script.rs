@@ -124,7 +124,7 @@ impl Script {
     /// A batch as the protocol repeats it after a fault, with all the sets of its blocks.
     pub fn repeated(&self, batch: &[Write]) -> Vec<Write> {
         let whole = |write: &Write| match write {
-            Write::Block(info, _) => self.blocks[&info.block].writes(),
+            Write::Block(info, ..) => self.blocks[&info.block].writes(),
             write => vec![write.clone()],
         };
         batch.iter().chain(batch).flat_map(whole).collect()
