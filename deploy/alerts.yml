@@ -35,7 +35,7 @@ groups:
       - alert: KestrelDiskFault
         expr: kestrel_disk_fault == 1
         labels: { severity: critical }
-        annotations: { summary: "Writes are failing, so only final blocks can complete. Is the disk full?" }
+        annotations: { summary: "Writes are failing or hang, so at most final blocks can complete. Is the disk full?" }
       - alert: KestrelAwaitsSigningFloor
         expr: kestrel_awaits_signing_floor == 1
         for: 1m

@@ -148,7 +148,7 @@ fn gauges(status: &Status, stats: &Stats) -> Vec<(&'static str, &'static str, f6
             "The age of its root at which the node stops being current.",
             status.max_root_age.as_secs_f64(),
         ),
-        ("disk_fault", "1 while writes are failing.", status.disk_fault.into()),
+        ("disk_fault", "1 while writes fail or hang.", status.disk_fault.into()),
         (
             "signer_fault",
             "1 while the signer is down, or has failed and has not signed since.",

@@ -123,7 +123,7 @@ impl Judge {
         let useful_shreds = |set: &&SetState| set.arrived.count().min(set.header.shape.data());
         let trees =
             maps.trees(env, slot, RelayMapId::FIRST_WAVE).zip(env.me).filter(|_| is_in_turn);
-        let is_whole = sets.iter().all(|set| set.is_whole());
+        let is_whole = sets.iter().all(|set| set.is_delivered());
         Some(SlotOutcome {
             slot,
             fails_at: if is_whole { Time::NEVER } else { latest_set + WAVES_END_AFTER },

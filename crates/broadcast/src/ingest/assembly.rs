@@ -95,6 +95,11 @@ impl SetState {
         self.stage.is_whole()
     }
 
+    /// Whether the waves have done their part: it is whole, or it was until it was declined.
+    pub(crate) fn is_delivered(&self) -> bool {
+        self.declined || self.is_whole()
+    }
+
     /// Notes that a shred has come, whether or not the set has a use for it.
     pub fn note_arrival(&mut self, route: Route, index: u8) {
         if matches!(route, Route::Tree(_) | Route::Head(_)) && !route.is_later_wave() {
@@ -161,6 +166,8 @@ struct SlotState {
     places: Vec<Vec<SetState>>,
     /// Every number below this one has a whole set, in some version, and this one has none.
     whole_below: usize,
+    /// The same for sets that have been [delivered](SetState::is_delivered).
+    delivered_below: usize,
     /// Whether the highest set ends a block. Every status asks that of every slot, and the sets are seldom in a cache.
     is_ended: bool,
     /// When the last useful shred came.
@@ -200,21 +207,24 @@ impl SlotState {
     }
 
     fn note_whole(&mut self) {
-        let onwards = self.places.iter().skip(self.whole_below);
-        let whole = onwards.take_while(|sets| sets.iter().any(SetState::is_whole)).count();
-        self.whole_below += whole;
+        let reach = |from: usize, counts: fn(&SetState) -> bool| {
+            from + self.places.iter().skip(from).take_while(|sets| sets.iter().any(counts)).count()
+        };
+        self.whole_below = reach(self.whole_below, SetState::is_whole);
+        self.delivered_below = reach(self.delivered_below, SetState::is_delivered);
     }
 
     fn has_every_set(&self) -> bool {
         self.is_ended && self.whole_below == self.places.len()
     }
 
-    /// Empties a set, whatever its stage.
-    fn reset(&mut self, number: u16, id: SetId) -> Option<&mut SetState> {
-        self.get_mut(number, id)?.stage = Stage::empty();
+    /// Empties a set, whatever its stage. Once it has been `declined`, it stays so.
+    fn reset(&mut self, number: u16, id: SetId, declined: bool) {
+        let Some(set) = self.get_mut(number, id) else { return };
+        (set.stage, set.claimed, set.declined) = (Stage::empty(), false, set.declined || declined);
         self.whole_below = self.whole_below.min(number.into());
+        self.delivered_below = self.delivered_below.min(number.into());
         self.note_whole();
-        self.get_mut(number, id)
     }
 
     /// Slows the search that a set has just begun, if the slot has had too many.
@@ -458,12 +468,9 @@ impl Assembly {
         outcome
     }
 
-    /// The numbers of the sets of `slot` that have been rebuilt, in any version, rising.
-    pub(crate) fn whole_sets(&self, slot: Slot) -> impl Iterator<Item = u16> {
-        let places = self.slots.get(&slot).into_iter().flat_map(|state| (0..).zip(&state.places));
-        places
-            .filter(|(_, sets)| sets.iter().any(|set| set.stage.is_whole()))
-            .map(|(number, _)| number)
+    /// The lowest number of `slot` of which the waves have [delivered](SetState::is_delivered) no set.
+    pub(crate) fn first_undelivered(&self, slot: Slot) -> usize {
+        self.slots.get(&slot).map_or(0, |state| state.delivered_below)
     }
 
     /// Whether a last set of `slot` is known, and a set has been rebuilt for every number up to it.
@@ -471,9 +478,10 @@ impl Assembly {
         self.slots.get(&slot).is_some_and(SlotState::has_every_set)
     }
 
-    /// Each of the [`slots`](Self::slots), and whether it [has every set](Self::has_every_set).
-    pub(crate) fn completeness(&self) -> impl Iterator<Item = (Slot, bool)> {
-        self.slots.iter().map(|(&slot, state)| (slot, state.has_every_set()))
+    /// Each of the [`slots`](Self::slots), and whether the waves have delivered every set up to a last one.
+    pub(crate) fn deliveries(&self) -> impl Iterator<Item = (Slot, bool)> {
+        let is_delivered = |it: &SlotState| it.is_ended && it.delivered_below == it.places.len();
+        self.slots.iter().map(move |(&slot, state)| (slot, is_delivered(state)))
     }
 
     /// The slots that a tree has [fed](Self::fed_by_tree) within `time` before `now`.
@@ -634,9 +642,7 @@ impl Assembly {
 
     /// Starts a set afresh, since the store does not have it after all.
     pub fn reset_set(&mut self, slot: Slot, number: u16, id: SetId) {
-        if let Some(set) = self.slots.get_mut(&slot).and_then(|state| state.reset(number, id)) {
-            set.claimed = false;
-        }
+        self.slots.entry(slot).and_modify(|state| state.reset(number, id, false));
     }
 
     /// The slots in which other leaders' unfinished blocks take any memory.
@@ -671,9 +677,7 @@ impl Assembly {
     /// Starts a set afresh, since the disk has no room for it. The rest of its wave is not kept:
     /// those shreds are too few to rebuild it, and would wait in memory until the slot is forgotten.
     pub fn decline_set(&mut self, slot: Slot, number: u16, id: SetId) {
-        if let Some(set) = self.slots.get_mut(&slot).and_then(|state| state.reset(number, id)) {
-            set.declined = true;
-        }
+        self.slots.entry(slot).and_modify(|state| state.reset(number, id, true));
     }
 
     /// Forgets the slots that `doomed` picks. Returns those with a set that no block claimed.

@@ -20,6 +20,9 @@ const MAX_QUEUED_BYTES: usize = 32 << 20;
 /// slots' records then count as queued. Before that they do not, so a busy disk costs no early block.
 const STALLED_AFTER: Duration = ms(1500);
 
+/// A disk hangs if writes have waited this long, and it has finished none. That is a disk fault.
+const HUNG_AFTER: Duration = ms(10_000);
+
 /// Repair asks for no more while this many wait. The rest of the queue is for the sets that it has
 /// asked for already, and for the blocks that the trees bring.
 const MAX_QUEUED_FOR_REPAIR: usize = 16 << 20;
@@ -50,7 +53,12 @@ pub struct WriteQueue {
     failed_note: Option<(Time, Slot, PublicKey)>,
     /// When each set and each record of a led slot that still waits was queued, the oldest first.
     queued_at: VecDeque<Time>,
-    /// When the latest write failed; `None` unless there is a disk fault.
+    /// How many writes of any kind have had their results.
+    results: u64,
+    /// Since when writes have been seen to wait without any result, and whether that has been too long.
+    silent_since: Option<Time>,
+    is_hung: bool,
+    /// When the latest write failed; `None` unless writes are failing.
     failed_at: Option<Time>,
     /// Whether a write that takes space has succeeded since then.
     has_written_since: bool,
@@ -63,7 +71,30 @@ pub struct WriteQueue {
 
 impl WriteQueue {
     pub fn has_fault(&self) -> bool {
-        self.failed_at.is_some()
+        self.failed_at.is_some() || self.is_hung
+    }
+
+    /// Makes a `change`, and tells the client if a disk fault has begun or ended by it.
+    fn change_fault(&mut self, out: &mut Actions, change: impl FnOnce(&mut Self)) {
+        let had_fault = self.has_fault();
+        change(self);
+        if self.has_fault() != had_fault {
+            out.emit(if had_fault { Event::DiskRecovered } else { Event::DiskFault });
+        }
+    }
+
+    /// Notes that the store has answered a write, in whatever way.
+    pub fn note_result(&mut self, out: &mut Actions) {
+        (self.results, self.silent_since) = (self.results + 1, None);
+        self.change_fault(out, |it| it.is_hung = false);
+    }
+
+    /// Begins a disk fault if the disk hangs. A pause of the whole process does not count.
+    pub fn look_for_hang(&mut self, env: &Env, out: &mut Actions) {
+        if out.writes() > self.results {
+            let since = env.awake_since.max(*self.silent_since.get_or_insert(env.now));
+            self.change_fault(out, |it| it.is_hung |= env.now >= since + HUNG_AFTER);
+        }
     }
 
     pub fn queued_bytes(&self) -> usize {
@@ -93,7 +124,7 @@ impl WriteQueue {
     /// The same for the next finalized block during a disk fault. On a full disk the writes of other
     /// blocks never stop failing, so only its own failures hold it back.
     pub fn may_use_reserve(&self, now: Time) -> bool {
-        self.has_fault() && self.has_room_after(self.reserve_failed_at, now)
+        self.failed_at.is_some() && self.has_room_after(self.reserve_failed_at, now)
     }
 
     fn has_room_after(&self, failed_at: Option<Time>, now: Time) -> bool {
@@ -211,9 +242,7 @@ impl WriteQueue {
                 self.reserve_failed_at = Some(env.now);
             }
             self.has_written_since = false;
-            if self.failed_at.replace(env.now).is_none() {
-                out.emit(Event::DiskFault);
-            }
+            self.change_fault(out, |it| it.failed_at = Some(env.now));
         } else {
             self.has_written_since |= took_space;
             if matches!(write, Write::Set(_) | Write::BulkSet(_)) {
@@ -225,9 +254,9 @@ impl WriteQueue {
 
     /// Ends the disk fault if a write has succeeded since the last failure, and that is long enough ago.
     pub fn end_fault_if_over(&mut self, env: &Env, out: &mut Actions) {
-        let is_over = |at: &mut Time| self.has_written_since && env.now > *at + FAILURE_BACKOFF;
-        if self.failed_at.take_if(is_over).is_some() {
-            out.emit(Event::DiskRecovered);
+        if self.has_written_since && self.failed_at.is_some_and(|at| env.now > at + FAILURE_BACKOFF)
+        {
+            self.change_fault(out, |it| it.failed_at = None);
         }
     }
 }

@@ -102,7 +102,7 @@ pub enum Event {
     Voided(BlockRef),
     /// The epoch that starts at this slot is on disk and in force.
     EpochAdded(Slot),
-    /// Writes have begun to fail. The node goes on relaying, and reports no block as complete that
+    /// Writes have begun to fail, or hang. The node goes on relaying, and reports no block as complete that
     /// it could not store.
     DiskFault,
     /// Writes work again.

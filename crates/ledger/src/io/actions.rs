@@ -13,6 +13,8 @@ use crate::io::storage::Write;
 pub struct Actions {
     /// The driver drains this after each batch of inputs, which bounds it.
     actions: VecDeque<Action>,
+    /// How many writes have been asked for.
+    writes: u64,
 }
 
 impl Actions {
@@ -23,7 +25,13 @@ impl Actions {
 
     /// Has the store apply a write, after all earlier writes.
     pub fn write(&mut self, write: Write) {
+        self.writes += 1;
         self.actions.push_back(Action::Write(write));
+    }
+
+    /// How many writes have ever been asked for.
+    pub fn writes(&self) -> u64 {
+        self.writes
     }
 
     /// Has the store answer a query.

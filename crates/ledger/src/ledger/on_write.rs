@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 
 use kestrel_broadcast::Broadcast;
 use kestrel_broadcast::evidence::spread::SHOWN_TO;
+use kestrel_broadcast::ingest::assembly::Assembly;
 use kestrel_link::Link;
 use kestrel_link::io::counters::Counter;
 use kestrel_shred::{BlockInfo, BlockRef, Header, PerLane, Set, Slot};
@@ -95,6 +96,7 @@ impl Ledger {
         is_stuck: bool,
     ) {
         let now = link.env.now;
+        self.write_queue.note_result(&mut self.out);
         self.write_queue.bulk.is_stuck = is_stuck;
         if self.is_bulk(link, broadcast, set.header()) {
             self.write_queue.bulk.put_off(now, &self.forks, set);
@@ -116,6 +118,11 @@ impl Ledger {
     ) {
         let now = link.env.now;
         let (env, out) = (&link.env, &mut self.out);
+        // A partner's push makes up for one failure. On a disk that goes on failing it would be dropped again.
+        let drop_set = match self.write_queue.has_fault() {
+            true => Assembly::decline_set,
+            false => Assembly::reset_set,
+        };
         let had_bulk_room = self.write_queue.bulk.has_room();
         // Pruning a block can remove sets that an unfinished version shares with it. Such versions
         // share a parent, so the unfinished one has lost too, and a failure to store it is no disk
@@ -126,6 +133,7 @@ impl Ledger {
         if !matches!(&write, Write::Block(info, ..) if is_lost(info)) {
             self.write_queue.handle_write_result(env, out, &write, result);
         }
+        self.write_queue.note_result(out);
         self.witnesses.handle_write_result(out, &write, result);
         self.witnesses.write_untaken(out, &self.equivocations);
         match (write, result) {
@@ -142,12 +150,12 @@ impl Ledger {
             (Write::Set(set) | Write::BulkSet(set) | Write::FinalSet(set), Err(_)) => {
                 let header = set.header();
                 link.out.count(Counter::UnstoredSets);
-                broadcast.ingest.assembly.reset_set(header.slot, header.number, header.id());
+                drop_set(&mut broadcast.ingest.assembly, header.slot, header.number, header.id());
             }
             (Write::Block(info, ..), Ok(())) => self.completed(link, broadcast, info),
             (Write::Block(info, sets, _), Err(_)) => {
                 (0..).zip(sets).for_each(|(n, id)| {
-                    broadcast.ingest.assembly.reset_set(info.block.slot, n, id)
+                    drop_set(&mut broadcast.ingest.assembly, info.block.slot, n, id)
                 });
                 self.wants.chain(&self.forks, info.block, Reason::Ancestor);
             }

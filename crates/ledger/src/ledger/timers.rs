@@ -168,6 +168,7 @@ impl Ledger {
         self.forget_old_epochs(link, broadcast);
         self.follow_roots(link, broadcast);
         self.write_queue.end_fault_if_over(&link.env, &mut self.out);
+        self.write_queue.look_for_hang(&link.env, &mut self.out);
         for (block, since) in std::mem::take(&mut self.unstored) {
             self.fail_unless_stored(link, broadcast, block, since);
         }

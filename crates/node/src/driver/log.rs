@@ -12,7 +12,8 @@ use crate::status::UNSERVED_ADVICE;
 /// every slot. So falling behind is logged at most this often.
 const BEHIND_LOG_PERIOD: Duration = Duration::from_secs(10);
 
-/// How often it is logged that no peer sends a block, that no client has named the root, or that a path is narrow.
+/// How often it is logged that no peer sends a block, that no client has named the root, that a path is narrow, or
+/// that the disk is behind.
 const WAITING_LOG_PERIOD: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
@@ -21,6 +22,8 @@ pub(super) struct EventLog {
     next_unserved: Time,
     next_narrow: Time,
     next_unconfirmed: Option<Time>,
+    /// How many sets had been dropped for the disk's sake when that was last logged, and when it may be again.
+    unstored: (u64, Time),
     /// Whether the latest loss of readiness was left out, so that its end is left out too.
     is_muted: bool,
 }
@@ -40,6 +43,18 @@ impl EventLog {
         {
             self.next_narrow = now + WAITING_LOG_PERIOD;
             tracing::warn!("{cause}; {fix}");
+        }
+    }
+
+    /// Takes the count of all the sets that have been dropped for the disk's sake.
+    pub(super) fn note_unstored(&mut self, now: Time, count: u64) {
+        if count > self.unstored.0 && now >= self.unstored.1 {
+            let sets = count - self.unstored.0;
+            self.unstored = (count, now + WAITING_LOG_PERIOD);
+            tracing::warn!(
+                sets,
+                "the disk is too slow or too full, so sets are dropped and fetched later"
+            );
         }
     }
 
@@ -101,6 +116,7 @@ fn log(lanes: Lanes, event: &Event) {
             tracing::warn!(lane, slot, %signer, "a key that is not known to have led a slot signed it twice");
         }
         Event::EpochAdded(slot) => tracing::info!(first_slot = slot.0, "epoch added"),
+        Event::DiskFault => tracing::error!("writes to the disk are failing, or hang"),
         Event::DiskRecovered => tracing::info!("the disk works again"),
         _ => tracing::debug!(lane, ?event),
     }
