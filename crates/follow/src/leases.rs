@@ -119,6 +119,12 @@ impl Leases {
         fed.map(|(&peer, lease)| (peer, &lease.key))
     }
 
+    /// The followers. Those whose latest echo is fresh come first.
+    pub(crate) fn echoing_first(&self, now: Time) -> impl Iterator<Item = ValidatorIndex> {
+        let those = |echo| self.leases.iter().filter(move |(_, it)| (now < it.feed_ends) == echo);
+        those(true).chain(those(false)).map(|(&peer, _)| peer)
+    }
+
     /// The followers, for the operator.
     pub(crate) fn rows(&self, now: Time, guests: &Guests) -> Vec<GuestRow> {
         let rows = self.leases.iter().map(|(&peer, lease)| GuestRow {

@@ -86,6 +86,18 @@ pub struct FeedStatus {
     pub refusal: Option<String>,
 }
 
+/// One path to a follower or an upstream of this node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Neighbour {
+    /// Its transport key.
+    pub key: PublicKey,
+    pub address: SocketAddr,
+    /// The address of this machine from which packets must leave to pass its firewall, if that matters.
+    pub asked_at: Option<IpAddr>,
+    /// Whether it is the upstream that feeds this node.
+    pub is_feeder: bool,
+}
+
 /// What a trusted upstream has decided. The node is to take it as if its own client had given it.
 pub enum Told {
     Epoch(EpochSpec),
@@ -206,6 +218,25 @@ impl Follow {
             followers: self.leases.len(),
             refusal: self.trust.refusal(env.now),
         }
+    }
+
+    /// The upstreams whose keys are known, and the followers. Of one key's paths, the likeliest to work comes first.
+    pub fn neighbours(&self, link: &Link) -> Vec<Neighbour> {
+        let (now, guests) = (link.env.now, link.out.guests());
+        let mut upstreams = self.upstreams.rows(now, guests);
+        upstreams.sort_by_key(|it| it.contact.is_up != Some(true));
+        let upstreams = upstreams.into_iter().filter_map(|it| {
+            let (key, address) = it.key.zip(it.address)?;
+            Some(Neighbour { key, address, asked_at: None, is_feeder: it.has_feed })
+        });
+        let followers = self.leases.echoing_first(now).filter_map(|peer| guests.get(peer));
+        let followers = followers.map(|it| Neighbour {
+            key: it.key,
+            address: it.address,
+            asked_at: it.asked_at,
+            is_feeder: false,
+        });
+        upstreams.chain(followers).collect()
     }
 
     /// Adds the upstreams and the followers to the table of the `members`.

@@ -31,6 +31,7 @@ use crate::net::readers::Readers;
 use crate::net::resolver::Resolver;
 use crate::node::Node;
 use crate::open::{Opened, open};
+use crate::quic::Lender;
 use crate::serving::Serving;
 use crate::signer::Signing;
 use crate::takeover::{HostKeys, Tenure};
@@ -129,7 +130,10 @@ fn launch(
         Backing::Memory(_) => None,
     };
     let outbox = Outbox::new(socket.clone(), config.max_send_threads);
+    let quic = Lender::new(socket.clone(), &layers, clock.now());
+    let dock = quic.dock.clone();
     let readers = Readers::new(socket, config.flood_filter_threads);
+    readers.share_port_with(dock.clone());
     let (hook, link_watch) = (config.hook.take(), LinkWatch::default());
     let workers = WorkerPool::new(config.max_worker_threads, mailer.clone());
     layers.use_workers(workers.offer(false));
@@ -152,6 +156,7 @@ fn launch(
         keeper_file,
         backing,
         workers,
+        quic,
     };
     let driver = Driver::new(layers, signing, machine, config.memory_bytes);
     let (alive, running) = watch::channel(());
@@ -163,7 +168,10 @@ fn launch(
         .name("kestrel-packets".into())
         .spawn(run)
         .map_err(StartError::Threads)?;
-    Ok(Transport::new(&config, host, address, mailer, reads, running))
+    Ok(Transport {
+        quic: Some(dock),
+        ..Transport::new(&config, host, address, mailer, reads, running)
+    })
 }
 
 fn listen(

@@ -22,6 +22,7 @@ use crate::config::Config;
 use crate::disk::reads::Reads;
 use crate::error::Error;
 use crate::open::warn_of_bad_entries;
+use crate::quic::Dock;
 use crate::serving::BlockRequests;
 use crate::signer::Signer;
 use crate::stats::Stats;
@@ -46,6 +47,8 @@ pub struct Transport {
     pub(crate) reads: Option<Reads>,
     /// This channel closes when all the node's threads have ended.
     pub(crate) running: watch::Receiver<()>,
+    /// It has this unless it runs in a rig, with no socket.
+    pub(crate) quic: Option<Arc<Dock>>,
 }
 
 impl Transport {
@@ -59,7 +62,8 @@ impl Transport {
     ) -> Self {
         let (view, signer) = (View::of_all(config.cluster.lanes()), config.signer.clone());
         let stop_on_drop = Arc::new(StopOnDrop(mailer));
-        Self { key: host.validator.key, host, view, signer, address, stop_on_drop, reads, running }
+        let key = host.validator.key;
+        Self { key, host, view, signer, address, stop_on_drop, reads, running, quic: None }
     }
 
     /// How many lanes the cluster has.

@@ -12,10 +12,11 @@ use std::time::{Duration, Instant};
 use kestrel_api::Client;
 use kestrel_api::client::NodeStatus;
 use kestrel_node::net::Socket;
+use kestrel_node::quic::is_other_format;
 use kestrel_node::{Config, address_advice, bind_for, default_bind, other_format_advice};
 use kestrel_protocol::{
     Authenticator, Body, Cluster, MAX_DATAGRAM_BYTES, Member, Message, NodeKeys, Nonce, Packet,
-    PathCheck, PathReport, PathWidth, ProcessId, Time, ValidatorIndex, WIRE_VERSION,
+    PathCheck, PathReport, PathWidth, ProcessId, Time, ValidatorIndex,
 };
 use tokio::net::UdpSocket;
 use tokio::time::{sleep, timeout};
@@ -240,7 +241,7 @@ impl Prober<'_> {
                 continue;
             };
             let from = SocketAddr::new(from.ip().to_canonical(), from.port());
-            if datagram[0] != WIRE_VERSION && self.peers.iter().any(|peer| peer.address == from) {
+            if is_other_format(datagram[0]) && self.peers.iter().any(|peer| peer.address == from) {
                 self.other_format = Some((from, datagram[0]));
             } else if let Ok(packet) = Packet::parse(&datagram[..len])
                 && let Some(from) = self.auth.open(self.cluster, now(), &packet)

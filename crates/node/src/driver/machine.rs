@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use kestrel_protocol::{Event, Greeting, Job, Parcel, Query, Time, Write};
+use kestrel_protocol::{Event, Greeting, Job, Parcel, Query, ReceivedVote, Time, Write};
 
 use super::core::Host;
 use crate::clock::Clock;
@@ -19,6 +19,7 @@ use crate::net::moves_record::MovesRecord;
 use crate::net::outbox::{Datagrams, Outbox, SendMark};
 use crate::net::readers::Readers;
 use crate::net::resolver::Resolver;
+use crate::quic::Lender;
 use crate::serving::Serving;
 use crate::stats::{NetworkStats, Stats};
 use crate::workers::WorkerPool;
@@ -37,6 +38,7 @@ pub(crate) struct Machine {
     pub(crate) keeper_file: KeeperFile,
     pub(crate) backing: Backing,
     pub(crate) workers: WorkerPool,
+    pub(crate) quic: Lender,
 }
 
 /// What stands behind the layers that a node runs.
@@ -92,6 +94,10 @@ impl Host for Machine {
         if let Some((hook, mut wire)) = self.hook_and_wire(now, protocol) {
             hook.event(&mut wire, event);
         }
+    }
+
+    fn note_vote(&self, vote: &ReceivedVote) {
+        self.quic.note_vote(vote);
     }
 
     fn write(&mut self, write: Write, awaited: bool) {

@@ -1,6 +1,6 @@
 //! What the packet thread does with its mail, unless that is only for a ledger or only for a transport without one.
 
-use kestrel_protocol::{Event, PublishError};
+use kestrel_protocol::{Event, PublishError, ReceivedVote};
 use kestrel_shred::BlockRef;
 
 use super::core::{Core, Host};
@@ -94,7 +94,12 @@ impl<H: Host> Core<H> {
                 }
             }
             Command::SendVote(to, topic, bytes, reply) => {
-                answer(reply, self.protocol.send_vote(now, to, topic, bytes).map_err(Error::from))
+                let sent = self.protocol.send_vote(now, to, topic, bytes.clone());
+                if sent.is_ok() && to.is_none() {
+                    let from = self.protocol.env.public_key;
+                    self.host.note_vote(&ReceivedVote { from, topic, bytes });
+                }
+                answer(reply, sent.map_err(Error::from))
             }
             Command::ReadVotes(topic, reply) => answer(reply, self.vote_readers.add(topic)),
             Command::GetCluster(reply) => answer(reply, Ok(self.protocol.cluster().clone())),

@@ -10,6 +10,7 @@ use std::time::Duration;
 use kestrel_protocol::{Cluster, Greeting, GreetingStep, Link, Protocol, Time, WIRE_VERSION};
 
 use crate::net::listener::address_advice;
+use crate::quic::is_other_format;
 
 /// The evidence for each kind of fault is looked at no more often than this, so a flood of it costs little.
 const LOOK_PERIOD: Duration = Duration::from_millis(100);
@@ -81,7 +82,7 @@ impl Warnings {
         from: SocketAddr,
         datagram: &[u8],
     ) {
-        if let Some(&version) = datagram.first().filter(|&&it| it != WIRE_VERSION)
+        if let Some(&version) = datagram.first().filter(|&&it| is_other_format(it))
             && let Some(warning) = self.if_due(now, Fault::OtherFormat)
         {
             let from = SocketAddr::new(from.ip().to_canonical(), from.port());

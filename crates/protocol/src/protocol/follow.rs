@@ -91,6 +91,11 @@ impl Protocol {
         status
     }
 
+    /// Its upstreams and followers, and where they are.
+    pub fn neighbours(&self) -> Vec<kestrel_follow::Neighbour> {
+        self.follow.neighbours(&self.link)
+    }
+
     /// Takes a datagram that [`Greeting::parse`] has accepted, with its source address.
     pub fn receive_greeting(&mut self, now: Time, from: SocketAddr, greeting: Greeting) {
         self.receive_greeting_at(now, (from, None), greeting);

@@ -10,7 +10,7 @@ mod repeats;
 #[cfg(test)]
 mod tests;
 
-use std::sync::{Arc, Condvar, LazyLock, Mutex, MutexGuard};
+use std::sync::{Arc, Condvar, LazyLock, Mutex, MutexGuard, OnceLock};
 use std::thread;
 use std::time::Duration;
 
@@ -23,6 +23,7 @@ use self::repeats::Repeats;
 use crate::joiner::Joiner;
 use crate::net::message::BATCH;
 use crate::net::socket::{Inbox, Socket};
+use crate::quic::Dock;
 
 /// The most datagrams that may wait for the packet thread. Further ones wait in the socket.
 const QUEUED_DATAGRAMS: usize = 16_384;
@@ -68,6 +69,7 @@ struct Shared {
     state: Mutex<State>,
     is_wanted: Condvar,
     repeats: LazyLock<Repeats>,
+    quic: OnceLock<Arc<Dock>>,
 }
 
 impl Shared {
@@ -92,6 +94,11 @@ impl Readers {
     pub(crate) fn new(socket: Arc<Socket>, max_threads: usize) -> Self {
         let (shared, threads, flood_watch, spaced_until, is_heavy) = Default::default();
         Self { socket, max_threads, shared, threads, flood_watch, spaced_until, is_heavy }
+    }
+
+    /// Has the threads offer QUIC's datagrams to `dock`.
+    pub(crate) fn share_port_with(&self, dock: Arc<Dock>) {
+        self.shared.quic.get_or_init(|| dock);
     }
 
     /// Reads another socket from now on.
@@ -219,7 +226,10 @@ impl Reader {
         }
         let verdicts = filter.map(|it| it.judge(inbox, repeats)).into_iter().flatten();
         let verdicts = verdicts.chain(std::iter::repeat(Verdict::PASS));
-        let mut arrived = inbox.with_ends().zip(verdicts).peekable();
+        let is_quic =
+            |(ends, bytes)| self.shared.quic.get().is_some_and(|it| it.takes(ends, bytes));
+        let arrived = inbox.with_ends().zip(verdicts).filter(|&(it, _)| !is_quic(it));
+        let mut arrived = Vec::from_iter(arrived).into_iter().peekable();
         while arrived.peek().is_some() {
             // The lock is given up every few microseconds, so that the packet thread does not wait for long.
             let State { queue, dropped, .. } = &mut *self.shared.state();
