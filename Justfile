@@ -34,9 +34,12 @@ lint-python:
 
 # Run every test, with the fast coder and batched hashing. Arguments go to `cargo nextest run`.
 test *args:
-    cargo nextest run --workspace --locked "$@"
+    cargo nextest run --workspace --locked --ignore-default-filter "$@"
 
-# The same without the tests that .config/long-tests.txt lists.
+# Run only the slowest tests, which a plain `cargo nextest run` leaves out.
+test-slowest: (test "-E" "not default()")
+
+# Run all but the tests that .config/long-tests.txt lists.
 test-quick *args:
     @cargo nextest run --workspace --locked "$@" -- $(sed 's/^/--skip /' .config/long-tests.txt)
 
