@@ -51,7 +51,7 @@ jobs:
     steps:
       - uses: actions/checkout@v4
       - uses: ./.github/actions/setup
-      - run: cargo nextest run --locked --package=kestrel-{shred,link,broadcast,ledger,follow,protocol,store,node}
+      - run: cargo nextest run --locked --package=kestrel-{shred,link,plane,broadcast,ledger,follow,protocol,store,node}
 
   audit:
     runs-on: ubuntu-24.04

@@ -10,10 +10,10 @@ use std::time::Duration;
 use kestrel_link::io::compute::Compute;
 use kestrel_link::rate_limiter::RateLimiter;
 use kestrel_link::time::{Time, ms};
+use kestrel_plane::{Rebuild, Rebuilt};
 use kestrel_shred::{EncodedSet, SetBytes};
 
 use crate::ingest::header_checks::{Checked, HeaderCheck};
-use crate::ingest::partial_set::{Rebuild, Rebuilt};
 use crate::leader::pieces::Ticket;
 
 /// Work is handed out while it comes more often than this. A set makes two pieces, so that is a stream of

@@ -9,7 +9,8 @@
 //! | `tree` | who relays which shred to whom |
 //! | `relay` | sending shreds on down their trees |
 //! | `stripes` | both of those where there are several lanes |
-//! | `ingest` | collecting shreds into sets, and sets into blocks |
+//! | `ingest` | which sets may enter the plane, and the table of those that have |
+//! | `in_order` | putting sets in the order of their blocks, for the layer above |
 //! | `jobs` | costly work that other threads may do |
 //! | `feedback`, `relay_record` | probing, judging each slot, and what a node tells the leaders and its operator |
 //! | `partners` | telling a few peers what this node lacks, and pushing them what they lack |
@@ -28,6 +29,7 @@ pub mod evidence;
 mod feedback;
 pub mod fetch;
 mod held;
+mod in_order;
 pub mod ingest;
 pub mod jobs;
 pub mod leader;
@@ -42,6 +44,8 @@ pub mod stripes;
 pub mod tree;
 
 pub use broadcast::Broadcast;
+pub use in_order::InOrder;
+pub use ingest::assembly::Regather;
 pub use output::{Output, Stray};
 pub use relay::forward::for_a_leaf;
 pub use standalone::Standalone;

@@ -29,6 +29,7 @@ use std::sync::Arc;
 use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::time::Time;
 use kestrel_link::{Change, Link};
+use kestrel_plane::SetKey;
 use kestrel_shred::{BlockInfo, BlockRef, SetId, Slot};
 
 use crate::booking::booker::Booker;
@@ -38,6 +39,7 @@ use crate::feedback::Feedback;
 use crate::fetch::Fetcher;
 use crate::held::Held;
 use crate::ingest::Ingest;
+use crate::ingest::assembly::Regather;
 use crate::jobs::Jobs;
 use crate::leader::Leader;
 use crate::leader::guard::SigningGuard;
@@ -113,7 +115,13 @@ impl Broadcast {
 
     /// The next thing for the layer above.
     pub fn poll(&mut self) -> Option<Output> {
+        debug_assert!(self.ingest.sets.is_reported(), "the layer above would read a stale table");
         self.outputs.pop_front()
+    }
+
+    /// Says that the layer above has dropped a set that it was [given](Output::Set), so that the set is gathered again.
+    pub fn hand_back(&mut self, (slot, number, id): (Slot, u16, SetId), how: Regather) {
+        self.ingest.reopen(SetKey { slot, number, id }, how);
     }
 
     /// Takes a block that is [whole](Output::Whole), and returns its sets in order. It returns `None` if the block has
@@ -143,7 +151,7 @@ impl Broadcast {
 
     /// Drops what memory has of the slots that `doomed` picks, so that they can be collected afresh.
     pub fn forget_slots(&mut self, doomed: impl Fn(Slot) -> bool) {
-        self.outputs.extend(self.ingest.assembly.forget(doomed).into_iter().map(Output::Abandoned));
+        self.outputs.extend(self.ingest.forget(doomed).into_iter().map(Output::Abandoned));
     }
 
     /// Drops the sets that are kept for wards, and then ends laps, until those and this node's own blocks fit `room`.

@@ -5,11 +5,11 @@ use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::counters::Counter;
 use kestrel_link::io::outcome::DropReason;
 use kestrel_link::wire::packet::{Packet, Route};
+use kestrel_plane::{Rebuild, Rebuilt};
 use kestrel_shred::{SignedHeader, VerifiedHeader};
 
 use crate::broadcast::Broadcast;
 use crate::ingest::parked::Awaited;
-use crate::ingest::partial_set::{Rebuild, Rebuilt};
 use crate::jobs::{Done, Job, Product, Work, Workers};
 
 impl Broadcast {
@@ -36,14 +36,15 @@ impl Broadcast {
             }
             Product::Coded(ticket, set) => self.leader.handle_coded(link.env.now, ticket, *set),
             Product::Rebuilt(rebuilt) => {
-                match rebuilt.result {
-                    Ok(_) => self.ingest.drop_waiting(rebuilt.header.id()),
-                    Err(_) => self.ingest.release(Awaited::Set(rebuilt.header.id())),
+                match rebuilt.has_passed() {
+                    true => self.ingest.drop_waiting(rebuilt.set().id),
+                    false => self.ingest.release(Awaited::Set(rebuilt.set().id)),
                 }
                 self.finish_rebuild(link, *rebuilt);
                 self.handle_packets_again(link);
             }
         }
+        self.ingest.settle();
     }
 
     /// Checks the signature of a new set. Returns `None` if that has been handed out, along with `packet`.
@@ -76,7 +77,7 @@ impl Broadcast {
     /// Rebuilds a set that has just got enough shreds, or hands that out.
     pub(super) fn rebuild(&mut self, link: &mut Link, rebuild: Box<Rebuild>) {
         if self.jobs.hands_out(link.env.now) {
-            self.ingest.await_job(link.env.now, rebuild.header.id());
+            self.ingest.await_job(link.env.now, rebuild.set().id);
             self.jobs.push(Work::Rebuild(rebuild));
         } else {
             let rebuilt = rebuild.run(&*link.env.compute);
@@ -85,7 +86,7 @@ impl Broadcast {
     }
 
     fn finish_rebuild(&mut self, link: &mut Link, rebuilt: Rebuilt) {
-        let outcome = self.ingest.assembly.finish_rebuild(&mut link.out, rebuilt);
+        let outcome = self.ingest.sets.finish_rebuild(&mut link.out, rebuilt);
         _ = self.act_on(link, outcome);
     }
 }

@@ -85,7 +85,9 @@ impl Broadcast {
         request: Request,
     ) -> Result<Accepted, DropReason> {
         let (env, out) = (&link.env, &mut link.out);
+        self.ingest.settle();
         let servable = Servable {
+            sets: &self.ingest.sets,
             assembly: &self.ingest.assembly,
             held: &self.held,
             relay_maps: &self.relay_maps,

@@ -17,14 +17,14 @@ use kestrel_link::wire::message::{Flow, Message};
 use kestrel_link::wire::packet::{
     Batch, Body, MAX_DATAGRAM_BYTES, Packet, Route, UnhashedBarePacket, UnhashedPacket,
 };
+use kestrel_plane::{BareOutcome, InsertOutcome};
 use kestrel_shred::{CodedSet, Shred, SignedHeader, Slot, Unhashed, VerifiedShred};
 
 use crate::broadcast::Broadcast;
 use crate::fetch::MAX_VERSIONS;
 use crate::ingest::Standing;
-use crate::ingest::assembly::BareOutcome;
 use crate::ingest::parked::{Awaited, Waiting};
-use crate::ingest::partial_set::InsertOutcome;
+use crate::ingest::plane_seam::Closed;
 use crate::ingest::unopened::Kept;
 use crate::output::Output;
 use crate::relay::UnknownMap;
@@ -53,6 +53,7 @@ impl Broadcast {
             }
         }
         self.receive_batch(link, &mut batch);
+        self.ingest.settle();
         self.send_runs(link);
     }
 
@@ -68,6 +69,7 @@ impl Broadcast {
         let is_repair = matches!(packet.body, Body::Shred(Route::Repair, _));
         link.out.gauge.note_received(packet.wire_len(), is_repair);
         self.take_packet(link, packet);
+        self.ingest.settle();
     }
 
     /// Takes a packet [from a guest](Output::FromGuest) that has the right to send it.
@@ -86,6 +88,7 @@ impl Broadcast {
             false => self.handle_or_keep(link, from, packet),
         };
         self.finish_packet(link, outcome);
+        self.ingest.settle();
     }
 
     pub(super) fn take_packet(&mut self, link: &mut Link, packet: Packet) {
@@ -208,6 +211,7 @@ impl Broadcast {
             }
             self.handle_packets_again(link);
         }
+        self.ingest.settle();
     }
 
     fn handle_authentic(
@@ -257,21 +261,18 @@ impl Broadcast {
     /// Whether a whole shred claims a known set that has no use for it, and is owed to nobody.
     fn is_spare(&mut self, link: &Link, route: Route, shred: &Unhashed) -> bool {
         let (env, (slot, number, index)) = (&link.env, shred.place());
-        let Some(set) =
-            self.ingest.assembly.claimed_by(shred).filter(|set| !set.has_use_for(index))
-        else {
+        let Some((header, is_direct)) = self.ingest.sets.note_if_useless(route, shred) else {
             return false;
         };
-        set.note_arrival(route, index);
         if route == Route::DIRECT {
-            return set.is_direct;
+            return is_direct;
         } else if env.cluster.uses_stripes() && matches!(route, Route::Tree(_) | Route::Head(_)) {
             return !self.relay_maps.stripes.may_owe(env, route, shred.place());
         }
         let needs_no_relay =
             |wave| self.relay.needs_no_relay(env, &mut self.relay_maps, wave, (number, index));
         // Whoever gives the tail has the block, even if the shred is of no use.
-        if route == Route::Repair && set.header.last && self.fetcher.asks_for_tail(slot) {
+        if route == Route::Repair && header.last && self.fetcher.asks_for_tail(slot) {
             return false;
         }
         // A follower counts every authentic shred of its feed, to know how many are lost.
@@ -313,7 +314,7 @@ impl Broadcast {
             return Ok(Accepted::PassedUp);
         };
         self.relay_if_owed(link, from, route, packet, &verified);
-        let outcome = self.ingest.assembly.insert_whole(&link.env, &mut link.out, route, verified);
+        let outcome = self.ingest.sets.insert_whole(&link.env, &mut link.out, route, verified);
         if matches!(outcome, InsertOutcome::Rebuilding) && !from.is_guest() {
             self.ingest.park(&link.env, Awaited::Set(header.id()), from, packet);
         }
@@ -352,7 +353,7 @@ impl Broadcast {
         if link.env.signer(header.slot) != Ok(header.signer) {
             return;
         } else if route == Route::DIRECT && from == link.env.cluster.leader(header.slot) {
-            return self.ingest.assembly.note_direct(shred);
+            return self.ingest.sets.note_direct(shred);
         } else if link.env.cluster.uses_stripes() {
             return self.relay_maps.stripes.relay(&link.env, &mut link.out, from, route, shred);
         }
@@ -376,22 +377,30 @@ impl Broadcast {
     }
 
     pub(super) fn act_on(&mut self, link: &mut Link, outcome: InsertOutcome) -> Outcome {
+        let is_useful = outcome.is_useful();
+        self.hear_plane(link);
         match outcome {
-            InsertOutcome::Spare | InsertOutcome::Rebuilding => return Err(DropReason::ShredSpare),
             InsertOutcome::Enough(rebuild) => self.rebuild(link, rebuild),
-            InsertOutcome::New | InsertOutcome::Garbled => {}
-            InsertOutcome::Rebuilt(coded, garblers) => {
-                let purged = self.ingest.ban(link.env.now, garblers);
-                self.handle_rebuilt(link, &coded);
-                for header in purged {
-                    let outcome = self.ingest.assembly.try_again(&link.env, &mut link.out, &header);
-                    _ = self.act_on(link, outcome);
-                }
-            }
-            InsertOutcome::Invalid(header) => self.handle_invalid(link, &header),
             InsertOutcome::Recheck(unvetted) => self.ingest.recheck(link.env.now, unvetted),
+            _ => {}
         }
-        Ok(Accepted::ShredNew)
+        if is_useful { Ok(Accepted::ShredNew) } else { Err(DropReason::ShredSpare) }
+    }
+
+    fn hear_plane(&mut self, link: &mut Link) {
+        while let Some(closed) = self.ingest.next_closed() {
+            match closed {
+                Closed::Rebuilt(coded, garblers) => {
+                    let purged = self.ingest.ban(link.env.now, garblers);
+                    self.handle_rebuilt(link, &coded);
+                    for set in purged {
+                        let outcome = self.ingest.sets.try_again(&link.env, &mut link.out, set);
+                        _ = self.act_on(link, outcome);
+                    }
+                }
+                Closed::Invalid(header) => self.handle_invalid(link, &header),
+            }
+        }
     }
 
     fn handle_rebuilt(&mut self, link: &mut Link, coded: &Arc<CodedSet>) {
@@ -460,7 +469,7 @@ impl Broadcast {
         shred: &Shred,
         packet: &Packet,
     ) -> Result<Option<VerifiedShred>, DropReason> {
-        if let Some(known) = self.ingest.assembly.header_of(shred) {
+        if let Some(known) = self.ingest.sets.header_of(shred) {
             return Ok(Some(known.admit(shred.clone()).expect("it was found by its set id")));
         }
         let header = shred.signed_header();

@@ -212,7 +212,7 @@ impl Broadcast {
             self.outputs.extend(coded.header().block().map(Output::Signed));
             self.tell_set_seen(&coded.shred(0));
             self.leader.turns.note_set(env.now, coded.header());
-            self.ingest.assembly.adopt(env.now, &coded);
+            self.ingest.adopt(env.now, &coded);
             self.partners.pushes.keep_own(env, &self.partners.circle, &coded);
             self.give_out(coded);
         }

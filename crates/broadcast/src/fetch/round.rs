@@ -420,7 +420,7 @@ impl<'a> Round<'a> {
                 return None;
             }
             None => self.fetch(&header, set, terms, ShredBitmap::default()),
-            Some(Stage::PartialSet(partial)) => self.fetch(&header, set, terms, partial.usable()),
+            Some(Stage::Partial(holding)) => self.fetch(&header, set, terms, holding.usable),
             Some(Stage::Invalid) => return None,
             Some(_) => {}
         }

@@ -1,27 +1,23 @@
-//! Turns verified shreds into sets, and sets into blocks.
+//! The core's table of sets, and the blocks that they make. It has headers and bitmaps, and no set's bytes.
 //!
-//! Everything is keyed by set id, so versions of a slot are never combined (I3). A set's shreds are
-//! kept only until the set is rebuilt. After that its bytes live in the store, and one shred stays
-//! here, to make a proof with if a conflicting version appears.
-//! The caller decides which sets may enter, and so bounds the memory.
+//! It follows the plane's [reports](kestrel_plane::Report), and decides when sets leave memory, by [orders](Order) that the
+//! caller takes to the plane. Everything is keyed by set id, so versions of a slot are never combined (I3). One shred of each
+//! set stays here, to make a proof with if a conflicting version appears.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Deref;
 use std::time::Duration;
 
-use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::env::Env;
-use kestrel_link::io::outputs::Outputs;
 use kestrel_link::time::{Time, ms};
-use kestrel_link::wire::packet::{MAX_DATAGRAM_BYTES, Route, UnhashedBarePacket};
-use kestrel_link::wire::shred_bitmap::ShredBitmap;
+use kestrel_link::wire::packet::MAX_DATAGRAM_BYTES;
+use kestrel_plane::{Arrivals, Holding, Order, Progress, SetKey};
 use kestrel_shred::{
-    BlockInfo, BlockRef, CodedSet, Header, PAYLOAD_BYTES, Place, PublicKey, SetId, Shred, Slot,
-    Unhashed, VerifiedHeader, VerifiedShred,
+    BlockInfo, BlockRef, CodedSet, Header, PAYLOAD_BYTES, PublicKey, SetId, Shred, SignedHeader,
+    Slot, VerifiedHeader, VerifiedShred,
 };
 
-use crate::ingest::partial_set::{InsertOutcome, PartialSet, Rebuilt};
-use crate::ingest::slabs::Slabs;
 use crate::policy::PROMISED_WITHIN;
 
 /// How long an unfinished block that is being repaired is kept without a new shred.
@@ -34,130 +30,61 @@ const FINISHED_SLOT_TIMEOUT: Duration = ms(1000);
 /// they add up to the shreds of the largest block, or to this many if that is more.
 const FEWEST_LEFTOVER_SHREDS: usize = 8192;
 
-/// This many sets of a slot may search at full speed for garbled shreds, which is enough to find
-/// the garblers. A leader that codes every set badly would otherwise cost each node several slots
-/// of CPU time.
-const MOST_QUICK_SEARCHES: usize = 8;
-
 /// How far a set has got.
-#[expect(clippy::large_enum_variant, reason = "a box would cost each shred one more cache miss")]
+#[derive(Clone, Copy)]
 pub enum Stage {
-    PartialSet(PartialSet),
-    /// It has had enough shreds, and they have gone with a [`Rebuild`](super::partial_set::Rebuild).
+    /// It is short of shreds, and the plane holds these.
+    Partial(Holding),
+    /// It has had enough shreds, and has yet to pass its check.
     Rebuilding,
-    /// Rebuilt, and handed to the store.
-    Writing,
-    Stored,
-    /// Stored along with all the sets before it, and the client has been told.
-    Available,
+    /// Its bytes have been given to the layer above. The number tells this time from any other at which it became whole.
+    Whole(u64),
     Invalid,
 }
 
-impl Stage {
-    fn empty() -> Self {
-        Self::PartialSet(PartialSet::default())
-    }
-
-    fn is_whole(&self) -> bool {
-        matches!(self, Self::Writing | Self::Stored | Self::Available)
-    }
-}
-
+/// What the core knows of a set. It reads as the set's [`Arrivals`] too.
 pub struct SetState {
     pub header: VerifiedHeader,
     pub stage: Stage,
     pub witness: VerifiedShred,
-    /// The indices that have come in the first wave, whether or not the set had a use for them.
-    pub arrived: ShredBitmap,
-    /// When a wave first brought a shred of it; [`Time::NEVER`] if none has.
-    pub(crate) begun: Time,
-    /// Whether its leader has sent it here directly. There may then be no relayed wave of it at all.
-    pub(crate) is_direct: bool,
-    /// Whether it has used a shred of a later wave, and of an answer to a request.
-    later_wave: bool,
-    pub repaired: bool,
-    /// Whether a block that has been handed to the store includes it.
+    arrivals: Arrivals,
+    /// Whether the layer above has taken a block that includes it.
     claimed: bool,
-    /// Whether the disk had no room for it. It then takes only shreds that this node asks for.
-    declined: bool,
+    /// Whether the layer above has ever handed it back, to be gathered [only when asked for](Regather::WhenAsked).
+    only_asked: bool,
+}
+
+impl Deref for SetState {
+    type Target = Arrivals;
+
+    fn deref(&self) -> &Arrivals {
+        &self.arrivals
+    }
 }
 
 impl SetState {
-    /// Whether a whole shred at `index` may bring the set any nearer to being rebuilt.
-    pub fn has_use_for(&self, index: u8) -> bool {
-        match &self.stage {
-            Stage::PartialSet(partial) => !partial.has_verified(index),
-            stage => matches!(stage, Stage::Rebuilding),
-        }
-    }
-
     pub(crate) fn is_whole(&self) -> bool {
-        self.stage.is_whole()
+        matches!(self.stage, Stage::Whole(_))
     }
 
-    /// Whether the waves have done their part: it is whole, or it was until it was declined.
+    /// Whether the waves have done their part: it is whole, or it was and takes no more from them.
     pub(crate) fn is_delivered(&self) -> bool {
-        self.declined || self.is_whole()
+        self.only_asked || self.is_whole()
     }
 
-    /// Notes that a shred has come, whether or not the set has a use for it.
-    pub fn note_arrival(&mut self, route: Route, index: u8) {
-        if matches!(route, Route::Tree(_) | Route::Head(_)) && !route.is_later_wave() {
-            self.arrived.insert(index);
-        }
-    }
-
-    /// Gives a shred to the set's [`PartialSet`] by `add`.
-    fn insert(
-        &mut self,
-        route: Route,
-        index: u8,
-        add: impl FnOnce(&mut PartialSet, &VerifiedHeader) -> InsertOutcome,
-    ) -> InsertOutcome {
-        self.note_arrival(route, index);
-        if self.declined && !route.is_repair() {
-            return InsertOutcome::Spare;
-        }
-        let outcome = self.advance(add);
-        if outcome.is_useful() {
-            self.later_wave |= route.is_later_wave();
-            self.repaired |= route.is_repair();
-        }
-        outcome
-    }
-
-    /// Takes a `step` with the set's [`PartialSet`], and moves on to the next stage if it can.
-    fn advance(
-        &mut self,
-        step: impl FnOnce(&mut PartialSet, &VerifiedHeader) -> InsertOutcome,
-    ) -> InsertOutcome {
-        let partial = match &mut self.stage {
-            Stage::PartialSet(partial) => partial,
-            Stage::Rebuilding => return InsertOutcome::Rebuilding,
-            _ => return InsertOutcome::Spare,
-        };
-        debug_assert!(!self.claimed, "a block claims a set that is not whole");
-        let outcome = step(partial, &self.header);
-        match outcome {
-            InsertOutcome::Enough(_) => self.stage = Stage::Rebuilding,
-            InsertOutcome::Rebuilt(ref coded, _) => {
-                assert_eq!(coded.header().id(), self.header.id(), "I3: another set was rebuilt");
-                self.stage = Stage::Writing;
-            }
-            InsertOutcome::Invalid(_) => self.stage = Stage::Invalid,
-            _ => {}
-        }
-        outcome
+    fn holding(&self) -> Option<Holding> {
+        if let Stage::Partial(holding) = self.stage { Some(holding) } else { None }
     }
 }
 
-/// What became of a bare shred that has not been vetted.
-pub enum BareOutcome {
-    Inserted(InsertOutcome),
-    /// It waits as it is, until its set can take it.
-    Parked,
-    /// Its set is unknown, or is being rebuilt, or takes only vetted shreds.
-    MustBeVetted,
+/// From which shreds a set is gathered again, after the layer above has dropped it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Regather {
+    /// From any. Partners are told that it is lacking.
+    AtOnce,
+    /// Only from those that repair asks for. The rest of its wave would be too few to rebuild it, and would wait in
+    /// memory until the slot is forgotten.
+    WhenAsked,
 }
 
 #[derive(Default)]
@@ -178,34 +105,9 @@ struct SlotState {
     last_set_seen: Option<Time>,
     /// By when the whole block had reached some peers.
     reached_peers: Option<Time>,
-    /// How many of its sets have begun to search for garbled shreds.
-    searches: usize,
 }
 
 impl SlotState {
-    fn note_use(&mut self, env: &Env, place: Place, route: Route, outcome: &InsertOutcome) {
-        if !outcome.is_useful() {
-            return;
-        }
-        self.note_outcome(place.number, place.set, outcome);
-        if route.is_repair() {
-            self.touched = env.now;
-        } else {
-            // Shreds that nobody asked for keep a slot in memory only while it is live. Otherwise a
-            // trickle of them would keep it here for hours.
-            self.touched = env.now.min(env.schedule().live(place.slot).end).max(self.touched);
-            self.fed_by_tree = env.now;
-        }
-    }
-
-    fn note_outcome(&mut self, number: u16, id: SetId, outcome: &InsertOutcome) {
-        match outcome {
-            InsertOutcome::Rebuilt(..) => self.note_whole(),
-            InsertOutcome::Garbled => self.limit_searches(number, id),
-            _ => {}
-        }
-    }
-
     fn note_whole(&mut self) {
         let reach = |from: usize, counts: fn(&SetState) -> bool| {
             from + self.places.iter().skip(from).take_while(|sets| sets.iter().any(counts)).count()
@@ -218,35 +120,8 @@ impl SlotState {
         self.is_ended && self.whole_below == self.places.len()
     }
 
-    /// Empties a set, whatever its stage. Once it has been `declined`, it stays so.
-    fn reset(&mut self, number: u16, id: SetId, declined: bool) {
-        let Some(set) = self.get_mut(number, id) else { return };
-        (set.stage, set.claimed, set.declined) = (Stage::empty(), false, set.declined || declined);
-        self.whole_below = self.whole_below.min(number.into());
-        self.delivered_below = self.delivered_below.min(number.into());
-        self.note_whole();
-    }
-
-    /// Slows the search that a set has just begun, if the slot has had too many.
-    fn limit_searches(&mut self, number: u16, id: SetId) {
-        self.searches += 1;
-        if self.searches > MOST_QUICK_SEARCHES
-            && let Some(Stage::PartialSet(partial)) =
-                self.get_mut(number, id).map(|it| &mut it.stage)
-        {
-            partial.search_slowly();
-        }
-    }
-
     fn sets(&self) -> impl DoubleEndedIterator<Item = &SetState> {
         self.places.iter().flatten()
-    }
-
-    fn partial_sets(&mut self) -> impl Iterator<Item = &mut PartialSet> {
-        self.places.iter_mut().flatten().filter_map(|set| match &mut set.stage {
-            Stage::PartialSet(partial) => Some(partial),
-            _ => None,
-        })
     }
 
     fn get(&self, number: u16, id: SetId) -> Option<&SetState> {
@@ -271,15 +146,11 @@ impl SlotState {
             versions.reserve_exact(1);
             versions.push(SetState {
                 header: shred.header(),
-                stage: Stage::empty(),
+                stage: Stage::Partial(Holding::default()),
                 witness: shred.clone(),
-                arrived: ShredBitmap::default(),
-                begun: Time::NEVER,
-                is_direct: false,
-                later_wave: false,
-                repaired: false,
+                arrivals: Arrivals::default(),
                 claimed: false,
-                declined: false,
+                only_asked: false,
             });
             versions.len() - 1
         });
@@ -302,7 +173,7 @@ impl SlotState {
 
     /// The block that ends in `last`, if all its sets are whole.
     fn block(&self, last: &SetState) -> Option<(BlockInfo, Vec<SetId>)> {
-        let chain = Vec::from_iter(self.chain(last).take_while(|set| set.stage.is_whole()));
+        let chain = Vec::from_iter(self.chain(last).take_while(|set| set.is_whole()));
         let first = chain.last().filter(|set| set.header.number == 0)?;
         assert_eq!(chain.len(), usize::from(last.header.number) + 1, "I5: a set is missing");
         let len = chain.iter().map(|set| set.header.len).sum();
@@ -332,7 +203,10 @@ fn has_waves(env: &Env, slot: Slot) -> bool {
 #[derive(Default)]
 pub struct Assembly {
     slots: BTreeMap<Slot, SlotState>,
-    slabs: Slabs,
+    /// How many times a set has become whole.
+    completions: u64,
+    /// The caller drains this after each call that takes the table mutably, which bounds it.
+    orders: VecDeque<Order>,
 }
 
 impl Assembly {
@@ -340,13 +214,6 @@ impl Assembly {
     pub fn header_of(&self, shred: &Shred) -> Option<&VerifiedHeader> {
         let header = shred.signed_header();
         Some(&self.slots.get(&header.slot)?.get(header.number, header.id())?.header)
-    }
-
-    /// The known set that `shred` claims to be of.
-    pub fn claimed_by(&mut self, shred: &Unhashed) -> Option<&mut SetState> {
-        let (slot, number, _) = shred.place();
-        let versions = self.slots.get_mut(&slot)?.places.get_mut(usize::from(number))?;
-        versions.iter_mut().find(|set| shred.claims(&set.header))
     }
 
     /// A known shred that conflicts with `header`.
@@ -368,7 +235,7 @@ impl Assembly {
         }
     }
 
-    /// The blocks that have been handed to the store, and that the node still `lacks`.
+    /// The blocks that the layer above has claimed, and that the node still `lacks`.
     pub fn blocks_being_written(
         &self,
         lacks: impl Fn(BlockRef) -> bool + Copy,
@@ -380,22 +247,20 @@ impl Assembly {
         })
     }
 
-    /// The checked shreds of a set that is known and not yet rebuilt.
-    pub fn verified_shreds(&self, slot: Slot, id: SetId) -> Option<&[VerifiedShred]> {
-        match &self.find(slot, None, id)?.stage {
-            Stage::PartialSet(partial_set) => Some(partial_set.verified()),
-            _ => None,
-        }
-    }
-
     /// How many sets with this number are known in `slot`.
     pub fn versions(&self, slot: Slot, number: u16) -> usize {
         self.place(slot, number).len()
     }
 
-    fn place(&self, slot: Slot, number: u16) -> &[SetState] {
+    /// The known versions of a set.
+    pub(crate) fn place(&self, slot: Slot, number: u16) -> &[SetState] {
         let place = self.slots.get(&slot).and_then(|state| state.places.get(usize::from(number)));
         place.map_or(&[], Vec::as_slice)
+    }
+
+    /// The set that `set` follows in its block, if it is known.
+    pub(crate) fn before(&self, set: &SetState) -> Option<&SetState> {
+        self.slots.get(&set.header.slot)?.before(set)
     }
 
     /// When a tree last brought a useful shred of `slot`.
@@ -432,42 +297,6 @@ impl Assembly {
         self.slots.range(range).map(|(&slot, _)| slot)
     }
 
-    /// Takes the vetted shreds of these senders out of every set, since they have been found to garble.
-    /// Returns the sets that are worth [another try](Self::try_again).
-    pub(crate) fn purge(&mut self, garblers: &[ValidatorIndex]) -> Vec<Header> {
-        let sets = self.slots.values_mut().flat_map(|state| state.places.iter_mut().flatten());
-        let purged = sets.filter_map(|set| {
-            let Stage::PartialSet(partial) = &mut set.stage else { return None };
-            partial.purge(garblers, set.header.shape.data()).then_some(**set.header)
-        });
-        purged.collect()
-    }
-
-    /// Tries to rebuild a set from what a purge has left of it, since no further shred may come.
-    pub fn try_again(&mut self, env: &Env, out: &mut Outputs, of: &Header) -> InsertOutcome {
-        let Some(state) = self.slots.get_mut(&of.slot) else { return InsertOutcome::Spare };
-        let outcome = state.get_mut(of.number, of.id()).map_or(InsertOutcome::Spare, |set| {
-            set.advance(|partial, header| partial.rebuild_if_enough(env, out, header))
-        });
-        state.note_whole();
-        outcome
-    }
-
-    /// Takes the result of rebuilding a set, unless the set has been dropped or begun afresh since.
-    pub(crate) fn finish_rebuild(&mut self, out: &mut Outputs, rebuilt: Rebuilt) -> InsertOutcome {
-        let (Header { slot, number, .. }, id) = (**rebuilt.header, rebuilt.header.id());
-        let Some(state) = self.slots.get_mut(&slot) else { return InsertOutcome::Spare };
-        let set = state.get_mut(number, id).filter(|set| matches!(set.stage, Stage::Rebuilding));
-        let Some(set) = set else { return InsertOutcome::Spare };
-        set.stage = Stage::empty();
-        let outcome = set.advance(|partial, _| partial.take_back(out, rebuilt));
-        if matches!(outcome, InsertOutcome::Rebuilt(..)) {
-            self.slabs.note_rebuilt(set.header.len as usize);
-        }
-        state.note_outcome(number, id, &outcome);
-        outcome
-    }
-
     /// The lowest number of `slot` of which the waves have [delivered](SetState::is_delivered) no set.
     pub(crate) fn first_undelivered(&self, slot: Slot) -> usize {
         self.slots.get(&slot).map_or(0, |state| state.delivered_below)
@@ -489,89 +318,55 @@ impl Assembly {
         self.slots.iter().filter(move |(_, it)| now < it.fed_by_tree + time).map(|(&slot, _)| slot)
     }
 
-    /// Adds a whole shred to its set.
-    pub fn insert_whole(
-        &mut self,
-        env: &Env,
-        out: &mut Outputs,
-        route: Route,
-        shred: VerifiedShred,
-    ) -> InsertOutcome {
-        let state = self.slots.entry(shred.signed_header().slot).or_default();
-        if shred.signed_header().last {
-            state.last_set_seen.get_or_insert(env.now);
+    /// The next thing for the plane.
+    pub(super) fn poll_order(&mut self) -> Option<Order> {
+        self.orders.pop_front()
+    }
+
+    /// Adds a set that the plane has let in.
+    pub(super) fn note_seen(&mut self, shred: &VerifiedShred) {
+        self.slots.entry(shred.signed_header().slot).or_default().entry(shred);
+    }
+
+    pub(super) fn note_progress(&mut self, Progress { set, arrivals, holding }: Progress) {
+        let Some(state) = self.slots.get_mut(&set.slot) else { return };
+        let Some(set) = state.get_mut(set.number, set.id) else { return };
+        set.arrivals = arrivals;
+        if matches!(set.stage, Stage::Partial(_) | Stage::Rebuilding) {
+            set.stage = holding.map_or(Stage::Rebuilding, Stage::Partial);
         }
-        let (set, index) = (state.entry(&shred), shred.index());
-        if !route.is_repair() {
-            set.begun = set.begun.min(env.now);
+        if set.header.last {
+            state.last_set_seen = state.last_set_seen.into_iter().chain([arrivals.seen]).min();
         }
-        let Header { slot, number, .. } = **set.header;
-        let place = Place { slot, number, set: set.header.id(), index };
-        let outcome = set.insert(route, index, |partial, header| {
-            partial.insert_verified(env, out, header, shred)
-        });
-        state.note_use(env, place, route, &outcome);
-        outcome
+        state.touched = state.touched.max(arrivals.touched);
+        state.fed_by_tree = state.fed_by_tree.max(arrivals.fed_by_tree);
     }
 
-    /// Adds a bare shred whose MAC has not been checked, if its set is known and will take it so (I7).
-    pub(crate) fn insert_unvetted(
-        &mut self,
-        env: &Env,
-        out: &mut Outputs,
-        bare: &UnhashedBarePacket,
-        may_defer: bool,
-    ) -> BareOutcome {
-        let accepts = |partial: &PartialSet| may_defer && partial.can_defer(bare);
-        self.insert_bare(env, out, bare, None, accepts)
-            .map_or(BareOutcome::MustBeVetted, BareOutcome::Inserted)
+    /// Notes that the plane has rebuilt a set. Returns whether the set is still in the table.
+    pub(super) fn note_rebuilt(&mut self, header: &SignedHeader) -> bool {
+        self.completions += 1;
+        self.close(header, Stage::Whole(self.completions)).is_some()
     }
 
-    /// Adds a bare shred that came from its parent in the tree.
-    pub(crate) fn insert_vetted(
-        &mut self,
-        env: &Env,
-        out: &mut Outputs,
-        parent: ValidatorIndex,
-        bare: &UnhashedBarePacket,
-    ) -> InsertOutcome {
-        self.insert_bare(env, out, bare, Some(parent), |_| true).unwrap_or(InsertOutcome::Spare)
+    /// The same for a set that is badly coded.
+    pub(super) fn note_invalid(&mut self, header: &SignedHeader) -> bool {
+        self.close(header, Stage::Invalid).is_some()
     }
 
-    fn insert_bare(
-        &mut self,
-        env: &Env,
-        out: &mut Outputs,
-        bare: &UnhashedBarePacket,
-        vetted_from: Option<ValidatorIndex>,
-        accepts: impl FnOnce(&PartialSet) -> bool,
-    ) -> Option<InsertOutcome> {
-        let (Place { slot, number, set, index }, route) = (bare.shred.place, Route::Tree(bare.map));
-        let state = self.slots.get_mut(&slot)?;
-        let set = state
-            .get_mut(number, set)
-            .filter(|set| usize::from(index) < set.header.shape.total())?;
-        if matches!(&set.stage, Stage::PartialSet(partial) if !accepts(partial)) {
-            return None;
-        }
-        let outcome = set.insert(route, index, |partial, header| {
-            partial.insert_bare(env, out, &self.slabs, header, bare, vetted_from)
-        });
-        state.note_use(env, bare.shred.place, route, &outcome);
-        Some(outcome).filter(|it| !matches!(it, InsertOutcome::Rebuilding))
-    }
-
-    /// Notes that `shred` has come directly from its leader.
-    pub(crate) fn note_direct(&mut self, shred: &VerifiedShred) {
-        self.slots.entry(shred.signed_header().slot).or_default().entry(shred).is_direct = true;
+    fn close(&mut self, header: &SignedHeader, stage: Stage) -> Option<()> {
+        let state = self.slots.get_mut(&header.slot)?;
+        state.get_mut(header.number, header.id())?.stage = stage;
+        state.note_whole();
+        Some(())
     }
 
     /// Takes in a set that this node made as leader.
-    pub fn adopt(&mut self, now: Time, coded: &CodedSet) {
-        let state = self.slots.entry(coded.header().slot).or_default();
-        state.fed_by_tree = now;
-        state.entry(&coded.shred(0)).stage = Stage::Writing;
-        state.note_whole();
+    pub(super) fn adopt(&mut self, now: Time, coded: &CodedSet) {
+        let witness = coded.shred(0);
+        self.note_seen(&witness);
+        self.note_rebuilt(coded.header());
+        self.note_sent(now, coded.header().slot);
+        self.orders.push_back(Order::Adopt(witness.header()));
     }
 
     /// Notes that this node's own sets of `slot` are still leaving, which takes seconds on a slow link.
@@ -614,41 +409,23 @@ impl Assembly {
         last.is_some_and(|last| self.slots[&block.slot].chain(last).any(|set| set.later_wave))
     }
 
-    /// Notes that the store has a set, and returns the sets by which its version now reaches further.
-    pub fn stored(&mut self, header: &Header, id: SetId) -> Vec<(u16, SetId)> {
-        let mut available = Vec::new();
-        let Some(state) = self.slots.get_mut(&header.slot) else { return available };
-        if let Some(set) = state.get_mut(header.number, id).filter(|set| set.stage.is_whole()) {
-            set.stage = Stage::Stored;
-        }
-        for number in header.number..state.places.len() as u16 {
-            let follows_on = |set: &&SetState| {
-                let reached = |earlier: &SetState| matches!(earlier.stage, Stage::Available);
-                matches!(set.stage, Stage::Stored)
-                    && (number == 0 || state.before(set).is_some_and(reached))
-            };
-            let versions = state.places[usize::from(number)].iter();
-            let ids = Vec::from_iter(versions.filter(follows_on).map(|set| set.header.id()));
-            if ids.is_empty() {
-                break;
-            }
-            for set in ids {
-                state.get_mut(number, set).expect("it was just found").stage = Stage::Available;
-                available.push((number, set));
-            }
-        }
-        available
-    }
-
-    /// Starts a set afresh, since the store does not have it after all.
-    pub fn reset_set(&mut self, slot: Slot, number: u16, id: SetId) {
-        self.slots.entry(slot).and_modify(|state| state.reset(number, id, false));
+    /// Starts a set afresh, whatever its stage, since the layer above does not have it after all.
+    pub(super) fn reopen(&mut self, key @ SetKey { slot, number, id }: SetKey, how: Regather) {
+        let Some(state) = self.slots.get_mut(&slot) else { return };
+        let Some(set) = state.get_mut(number, id) else { return };
+        let only_asked = set.only_asked || how == Regather::WhenAsked;
+        (set.stage, set.claimed) = (Stage::Partial(Holding::default()), false);
+        set.only_asked = only_asked;
+        state.whole_below = state.whole_below.min(number.into());
+        state.delivered_below = state.delivered_below.min(number.into());
+        state.note_whole();
+        self.orders.push_back(Order::Reopen { set: key, only_asked });
     }
 
     /// The slots in which other leaders' unfinished blocks take any memory.
     pub(crate) fn unfinished(&self, env: &Env) -> Vec<Unfinished> {
         let bytes = |set: &SetState| match &set.stage {
-            Stage::PartialSet(partial) => partial.len() * MAX_DATAGRAM_BYTES,
+            Stage::Partial(holding) => holding.shreds * MAX_DATAGRAM_BYTES,
             Stage::Invalid => 0,
             _ => set.header.len as usize,
         };
@@ -667,27 +444,21 @@ impl Assembly {
     }
 
     /// Empties the sets of `slot` that no block has claimed.
-    pub(crate) fn begin_afresh(&mut self, slot: Slot) {
+    pub(super) fn begin_afresh(&mut self, slot: Slot) {
         let sets = self.sets(slot).filter(|it| !it.claimed && !matches!(it.stage, Stage::Invalid));
-        for (number, id) in Vec::from_iter(sets.map(|it| (it.header.number, it.header.id()))) {
-            self.reset_set(slot, number, id);
+        for set in Vec::from_iter(sets.map(|it| SetKey::of(&it.header))) {
+            self.reopen(set, Regather::AtOnce);
         }
     }
 
-    /// Starts a set afresh, since the disk has no room for it. The rest of its wave is not kept:
-    /// those shreds are too few to rebuild it, and would wait in memory until the slot is forgotten.
-    pub fn decline_set(&mut self, slot: Slot, number: u16, id: SetId) {
-        self.slots.entry(slot).and_modify(|state| state.reset(number, id, true));
-    }
-
     /// Forgets the slots that `doomed` picks. Returns those with a set that no block claimed.
-    pub fn forget(&mut self, doomed: impl Fn(Slot) -> bool) -> Vec<Slot> {
+    pub(super) fn forget(&mut self, doomed: impl Fn(Slot) -> bool) -> Vec<Slot> {
         self.abandon(|&slot, _| doomed(slot))
     }
 
     /// Forgets the slots that are over, unless they are unfinished and repair is bringing more.
     /// A slot also stays while it is `pinned`. Returns the forgotten slots with a set that no block claimed.
-    pub(crate) fn sweep(&mut self, env: &Env, pinned: &BTreeSet<Slot>) -> Vec<Slot> {
+    pub(super) fn sweep(&mut self, env: &Env, pinned: &BTreeSet<Slot>) -> Vec<Slot> {
         let (now, schedule) = (env.now, env.schedule());
         let over = |&slot: &Slot, state: &mut SlotState| {
             let finished = || {
@@ -698,12 +469,12 @@ impl Assembly {
         };
         let unfinished = self.abandon(over);
         self.limit_leftovers(env);
-        self.slabs.sweep();
         unfinished
     }
 
     fn abandon(&mut self, doomed: impl FnMut(&Slot, &mut SlotState) -> bool) -> Vec<Slot> {
         let gone = self.slots.extract_if(.., doomed);
+        let gone = gone.inspect(|&(slot, _)| self.orders.push_back(Order::Forget(slot)));
         let unfinished = gone.filter(|(_, state)| state.sets().any(|set| !set.claimed));
         unfinished.map(|(slot, _)| slot).collect()
     }
@@ -716,19 +487,20 @@ impl Assembly {
     }
 
     /// The same for all slots, so that the rest take about `room` bytes. The latest to have had a shred is kept.
-    pub fn shrink_to(&mut self, room: usize) {
+    pub(super) fn shrink_to(&mut self, room: usize) {
         self.keep_shreds((room / MAX_DATAGRAM_BYTES).max(1), |_| true);
     }
 
     /// Among the slots that are `counted`, empties all but the latest to have had shreds, which hold `room` of them.
     fn keep_shreds(&mut self, mut room: usize, counted: impl Fn(Slot) -> bool) {
-        let mut slots = Vec::from_iter(self.slots.iter_mut().filter(|(slot, _)| counted(**slot)));
+        let mut slots = Vec::from_iter(self.slots.iter().filter(|(slot, _)| counted(**slot)));
         slots.sort_by_key(|(_, state)| Reverse(state.touched));
-        for (_, state) in slots {
-            if room == 0 {
-                state.partial_sets().for_each(|partial| *partial = PartialSet::default());
+        for (&slot, state) in slots {
+            let mut partial = state.sets().filter_map(SetState::holding).peekable();
+            if room == 0 && partial.peek().is_some() {
+                self.orders.push_back(Order::Empty(slot));
             }
-            room = room.saturating_sub(state.partial_sets().map(|partial| partial.len()).sum());
+            room = room.saturating_sub(partial.map(|it| it.shreds).sum());
         }
     }
 }

@@ -7,15 +7,13 @@
 //! | [`parked`], [`unvetted`] | packets that wait for their relay map, or for their set |
 //! | [`header_checks`] | the signatures that other threads are checking |
 //! | [`vetting`] | when a bare shred's sender is checked, and whose bare shreds are refused |
-//! | [`partial_set`] | the shreds of one set, until it is rebuilt |
-//! | [`slabs`] | the bound on the memory into which their payloads are copied |
-//! | [`assembly`] | the sets of each slot, until they make a block |
+//! | [`assembly`] | the table of each slot's sets, until they make a block. Their shreds are in the plane. |
+//! | [`plane_seam`] | what keeps that table and the plane in step |
 
 pub mod assembly;
 pub(crate) mod header_checks;
 pub(crate) mod parked;
-pub(crate) mod partial_set;
-mod slabs;
+pub(crate) mod plane_seam;
 pub(crate) mod unopened;
 mod unvetted;
 mod vetting;
@@ -31,12 +29,12 @@ use kestrel_link::io::outputs::Outputs;
 use kestrel_link::rate_limiter::RateLimiter;
 use kestrel_link::time::{Time, ms};
 use kestrel_link::wire::packet::{Packet, UnhashedBarePacket};
+use kestrel_plane::{BareOutcome, InsertOutcome, SetKey, Sets};
 use kestrel_shred::{Header, PublicKey, SetId, SignedHeader, Slot};
 
-use self::assembly::{Assembly, BareOutcome, Stage};
+use self::assembly::Assembly;
 use self::header_checks::HeaderChecks;
 use self::parked::{Awaited, Parked, Waiting};
-use self::partial_set::InsertOutcome;
 use self::unopened::Unopened;
 use self::vetting::{Verdict, Vetting};
 use crate::fetch::Trust;
@@ -62,6 +60,7 @@ pub(crate) struct Standing {
 #[derive(Default)]
 pub struct Ingest {
     pub assembly: Assembly,
+    pub(crate) sets: Sets,
     pub(crate) unopened: Unopened,
     pub(crate) header_checks: HeaderChecks,
     parked: Parked,
@@ -142,7 +141,7 @@ impl Ingest {
             return BareOutcome::MustBeVetted;
         }
         let may_defer = self.vetting.may_defer(env.now);
-        match self.assembly.insert_unvetted(env, out, bare, may_defer) {
+        match self.sets.insert_unvetted(env, out, bare, may_defer) {
             BareOutcome::MustBeVetted if may_defer && self.parked.park_unvetted(bare) => {
                 BareOutcome::Parked
             }
@@ -163,27 +162,31 @@ impl Ingest {
     ) -> Result<Option<InsertOutcome>, DropReason> {
         let place = bare.shred.place;
         let live = env.schedule().live(place.slot);
-        let set = self.assembly.find(place.slot, Some(place.number), place.set);
+        let is_rebuilding = self.sets.is_rebuilding(SetKey {
+            slot: place.slot,
+            number: place.number,
+            id: place.set,
+        });
         let awaited = if self.vetting.is_banned(from) {
             return Err(DropReason::ShredFromGarbler);
         } else if env.now < live.start {
             return Err(DropReason::Early);
         } else if env.now >= live.end {
             return Err(DropReason::ShredLate);
-        } else if set.is_some_and(|set| matches!(set.stage, Stage::Rebuilding)) {
+        } else if is_rebuilding == Some(true) {
             Awaited::Set(place.set)
-        } else if set.is_some() {
+        } else if is_rebuilding.is_some() {
             match vetting::vet(env, maps, from, bare)? {
                 // Asking for the map may take long, and most sets turn out to need no vetting.
-                Verdict::UnknownMap => match self.assembly.insert_unvetted(env, out, bare, true) {
+                Verdict::UnknownMap => match self.sets.insert_unvetted(env, out, bare, true) {
                     BareOutcome::Inserted(outcome) => return Ok(Some(outcome)),
                     _ => Awaited::RelayMap(place.slot, bare.map),
                 },
                 Verdict::FromParent => {
-                    return Ok(Some(self.assembly.insert_vetted(env, out, from, bare)));
+                    return Ok(Some(self.sets.insert_vetted(env, out, from, bare)));
                 }
             }
-        } else if self.assembly.versions(place.slot, place.number) > 0 {
+        } else if self.sets.has_number(place.slot, place.number) {
             // A bare shred proves nothing against its leader. Its relay has the whole one.
             return Err(DropReason::ShredOtherVersion);
         } else {
@@ -210,11 +213,11 @@ impl Ingest {
 
     /// Refuses the bare shreds of these relays for a while, and drops those that they have sent.
     /// Returns the sets that may be sound without them.
-    pub(crate) fn ban(&mut self, now: Time, garblers: Vec<ValidatorIndex>) -> Vec<Header> {
+    pub(crate) fn ban(&mut self, now: Time, garblers: Vec<ValidatorIndex>) -> Vec<SetKey> {
         if garblers.is_empty() {
             return Vec::new();
         }
-        let purged = self.assembly.purge(&garblers);
+        let purged = self.sets.purge(&garblers);
         self.vetting.ban(now, garblers);
         purged
     }
@@ -278,7 +281,8 @@ impl Ingest {
     pub(crate) fn forget_peer(&mut self, peer: ValidatorIndex) {
         // Strangers decide how many guests are dropped, and no guest's bare shred is ever kept as vetted.
         if !peer.is_guest() {
-            self.assembly.purge(&[peer]);
+            self.sets.purge(&[peer]);
+            self.settle();
         }
         self.unopened.forget_peer(peer);
         self.parked.forget_peer(peer);
@@ -291,6 +295,7 @@ impl Ingest {
         self.parked.sweep(env.now);
         self.vetting.sweep(env.now);
         self.jumped_by.retain(|_, it| !it.backlog(env.now).is_zero());
-        self.assembly.sweep(env, pinned)
+        self.sets.sweep();
+        self.change(|assembly| assembly.sweep(env, pinned))
     }
 }

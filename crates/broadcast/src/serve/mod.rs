@@ -22,6 +22,7 @@ use kestrel_link::time::ms;
 use kestrel_link::wire::message::{Message, Request};
 use kestrel_link::wire::nonce::Nonce;
 use kestrel_link::wire::packet::{Body, MAX_DATAGRAM_BYTES, Route};
+use kestrel_plane::{SetKey, Sets};
 use kestrel_shred::{Header, Shred, SignedHeader, Slot};
 use rustc_hash::FxHashMap;
 
@@ -150,6 +151,8 @@ impl Class {
 /// What the server looks at to answer a request without the store.
 pub struct Servable<'a> {
     pub assembly: &'a Assembly,
+    /// The verified shreds of unfinished sets are served from here.
+    pub sets: &'a Sets,
     pub held: &'a Held,
     pub relay_maps: &'a RelayMaps,
 }
@@ -171,7 +174,7 @@ impl Server {
         &mut self,
         env: &Env,
         out: &mut Outputs,
-        Servable { assembly, held: blocks, relay_maps }: Servable,
+        Servable { assembly, sets, held: blocks, relay_maps }: Servable,
         peer: ValidatorIndex,
         nonce: Nonce,
         request: Request,
@@ -201,7 +204,8 @@ impl Server {
         };
         let (slot, wanted, bytes, extra_reads) = match request {
             Request::Shreds { slot, set, held, count } => {
-                if let Some(own) = assembly.verified_shreds(slot, set) {
+                let known = assembly.find(slot, None, set).map(|it| SetKey::of(&it.header));
+                if let Some(own) = known.and_then(|it| sets.verified_shreds(it)) {
                     let lacking = own.iter().filter(|shred| !held.contains(shred.index()));
                     let lacking = lacking.take(count.into()).map(|shred| shred.clone().into());
                     let lacking = Vec::from_iter(lacking);

@@ -36,6 +36,8 @@ use crate::booking::file::{KeeperResult, KeeperTask};
 use crate::broadcast::Broadcast;
 use crate::evidence::is_recent;
 use crate::fetch::{Class, Trust, Want};
+use crate::in_order::InOrder;
+use crate::ingest::assembly::Regather;
 use crate::jobs::{Done, Job, Workers};
 use crate::leader::errors::{PublishError, SignerFault};
 use crate::output::Output;
@@ -53,6 +55,7 @@ pub struct Standalone {
     link: Link,
     broadcast: Broadcast,
     memory: Memory,
+    in_order: InOrder,
     budget: Budget,
     evidence: RecentEvidence,
     agreement: Agreement,
@@ -83,6 +86,7 @@ impl Standalone {
             broadcast: Broadcast::new(&link, compute),
             link,
             memory: Memory::new(memory_bytes),
+            in_order: InOrder::default(),
             budget: Budget::default(),
             evidence: RecentEvidence::default(),
             agreement: Agreement::default(),
@@ -410,7 +414,7 @@ impl Standalone {
     fn keep_set(&mut self, set: Set) {
         let header = *set.header();
         self.memory.add_set(set);
-        for (_, id) in self.broadcast.ingest.assembly.stored(&header, header.id()) {
+        for (_, id) in self.in_order.take(&self.broadcast.ingest.assembly, &header) {
             self.events.extend(self.memory.set(id).cloned().map(Event::SetAvailable));
         }
     }
@@ -452,10 +456,10 @@ impl Standalone {
 
     /// Has the broadcast start afresh on the sets of `slot` that it has given out, and that are no longer here.
     fn collect_evicted_sets_again(&mut self, slot: Slot) {
-        let assembly = &mut self.broadcast.ingest.assembly;
+        let assembly = &self.broadcast.ingest.assembly;
         let whole = assembly.sets(slot).filter(|set| set.is_whole()).map(|set| set.header);
         for header in Vec::from_iter(whole.filter(|it| self.memory.set(it.id()).is_none())) {
-            assembly.reset_set(slot, header.number, header.id());
+            self.broadcast.hand_back((slot, header.number, header.id()), Regather::AtOnce);
         }
         self.broadcast.fetcher.schedule_round(self.link.env.now);
     }
@@ -465,6 +469,7 @@ impl Standalone {
         self.evidence.poll(&mut self.link, &mut self.agreement);
         self.agreement.sweep(now);
         self.budget.sweep();
+        self.in_order.sweep(&self.broadcast.ingest.assembly);
         for block in self.evicted.extract_if(.., |it| !is_recent(&self.link.env, it.slot)) {
             self.broadcast.lose(block);
         }

@@ -32,7 +32,7 @@ fn leave_unfinished(slot_ms: u32, is_behind: bool) -> (Net, usize, Vec<CodedSet>
         }
         let assembly = &net.nodes[1].core.broadcast().ingest.assembly;
         let all = assembly.slots().flat_map(|slot| assembly.sets(slot));
-        let rebuilt = all.filter(|it| !matches!(it.stage, Stage::PartialSet(_)));
+        let rebuilt = all.filter(|it| !matches!(it.stage, Stage::Partial(_)));
         most = most.max(rebuilt.map(|it| it.header.len as usize).sum());
     }
     net.nodes[0].linked = true;

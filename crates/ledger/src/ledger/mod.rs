@@ -19,7 +19,7 @@ use std::collections::BTreeMap;
 use std::mem::take;
 use std::sync::Arc;
 
-use kestrel_broadcast::Broadcast;
+use kestrel_broadcast::{Broadcast, InOrder};
 use kestrel_link::Link;
 use kestrel_link::cluster::Cluster;
 use kestrel_link::cluster::epoch::ValidatorIndex;
@@ -69,6 +69,8 @@ pub struct Ledger {
     /// those of a few seconds.
     unstored: Vec<(BlockRef, Time)>,
     write_queue: WriteQueue,
+    /// The sets that the store has confirmed, and those of them that the client has been told of.
+    stored_sets: InOrder,
     deadlines: Deadlines,
     forks: Forks,
     orphans: Orphans,
@@ -118,6 +120,7 @@ impl Ledger {
         let mut this = Self {
             unstored: Vec::new(),
             write_queue: WriteQueue::default(),
+            stored_sets: InOrder::default(),
             deadlines: Deadlines::new(&link.env, &recovered),
             forks: Forks::new(&recovered, link.env.lanes()),
             orphans: Orphans::default(),

@@ -3,12 +3,11 @@
 
 use std::collections::BTreeSet;
 
-use kestrel_broadcast::Broadcast;
 use kestrel_broadcast::evidence::spread::SHOWN_TO;
-use kestrel_broadcast::ingest::assembly::Assembly;
+use kestrel_broadcast::{Broadcast, Regather};
 use kestrel_link::Link;
 use kestrel_link::io::counters::Counter;
-use kestrel_shred::{BlockInfo, BlockRef, Header, PerLane, Set, Slot};
+use kestrel_shred::{BlockInfo, BlockRef, Header, PerLane, Set, SignedHeader, Slot};
 
 use crate::chain::bulk_queue::BulkRule;
 use crate::chain::forks::Trace;
@@ -32,7 +31,7 @@ impl Ledger {
         };
         if !is_taken {
             link.out.count(Counter::UnstoredSets);
-            broadcast.ingest.assembly.decline_set(header.slot, header.number, header.id());
+            broadcast.hand_back((header.slot, header.number, header.id()), Regather::WhenAsked);
         }
     }
 
@@ -119,10 +118,8 @@ impl Ledger {
         let now = link.env.now;
         let (env, out) = (&link.env, &mut self.out);
         // A partner's push makes up for one failure. On a disk that goes on failing it would be dropped again.
-        let drop_set = match self.write_queue.has_fault() {
-            true => Assembly::decline_set,
-            false => Assembly::reset_set,
-        };
+        let regather =
+            if self.write_queue.has_fault() { Regather::WhenAsked } else { Regather::AtOnce };
         let had_bulk_room = self.write_queue.bulk.has_room();
         // Pruning a block can remove sets that an unfinished version shares with it. Such versions
         // share a parent, so the unfinished one has lost too, and a failure to store it is no disk
@@ -150,13 +147,13 @@ impl Ledger {
             (Write::Set(set) | Write::BulkSet(set) | Write::FinalSet(set), Err(_)) => {
                 let header = set.header();
                 link.out.count(Counter::UnstoredSets);
-                drop_set(&mut broadcast.ingest.assembly, header.slot, header.number, header.id());
+                broadcast.hand_back((header.slot, header.number, header.id()), regather);
             }
             (Write::Block(info, ..), Ok(())) => self.completed(link, broadcast, info),
             (Write::Block(info, sets, _), Err(_)) => {
-                (0..).zip(sets).for_each(|(n, id)| {
-                    drop_set(&mut broadcast.ingest.assembly, info.block.slot, n, id)
-                });
+                (0..)
+                    .zip(sets)
+                    .for_each(|(n, id)| broadcast.hand_back((info.block.slot, n, id), regather));
                 self.wants.chain(&self.forks, info.block, Reason::Ancestor);
             }
             (Write::Root(path), Ok(())) => self.rooted(link, broadcast, &path),
@@ -206,9 +203,9 @@ impl Ledger {
         }
     }
 
-    fn set_stored(&mut self, broadcast: &mut Broadcast, header: &Header) {
+    fn set_stored(&mut self, broadcast: &Broadcast, header: &SignedHeader) {
         if !self.wants.is_refetching(header.slot) {
-            for (number, set) in broadcast.ingest.assembly.stored(header, header.id()) {
+            for (number, set) in self.stored_sets.take(&broadcast.ingest.assembly, header) {
                 self.out.emit(Event::SetAvailable { slot: header.slot, number, set });
             }
         }

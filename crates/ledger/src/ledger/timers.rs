@@ -165,6 +165,7 @@ impl Ledger {
     /// Drops the state that has expired, and retries the writes that failed. It follows the broadcast's sweep.
     pub fn sweep(&mut self, link: &mut Link, broadcast: &mut Broadcast) {
         self.deadlines.sweep(&link.env);
+        self.stored_sets.sweep(&broadcast.ingest.assembly);
         self.forget_old_epochs(link, broadcast);
         self.follow_roots(link, broadcast);
         self.write_queue.end_fault_if_over(&link.env, &mut self.out);

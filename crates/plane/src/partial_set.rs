@@ -22,11 +22,11 @@ use kestrel_link::wire::packet::{KeyPrefix, Packet, UnhashedBarePacket};
 use kestrel_link::wire::relay_map::RelayMapId;
 use kestrel_link::wire::shred_bitmap::ShredBitmap;
 use kestrel_shred::{
-    BadCode, CodedSet, Payload, Place, SignedHeader, Slab, UnhashedBare, VerifiedHeader,
-    VerifiedShred,
+    BadCode, CodedSet, Payload, Place, Slab, UnhashedBare, VerifiedHeader, VerifiedShred,
 };
 
-use crate::ingest::slabs::{Lease, Slabs};
+use crate::seam::{Holding, SetKey};
+use crate::slabs::{Lease, Slabs};
 
 /// What a shred did for its set.
 pub enum InsertOutcome {
@@ -41,7 +41,7 @@ pub enum InsertOutcome {
     /// The set has passed its check. The list has those who were found to have sent garbled shreds.
     Rebuilt(Arc<CodedSet>, Vec<ValidatorIndex>),
     /// The verified shreds alone are enough, and they show that the set is badly coded.
-    Invalid(Box<SignedHeader>),
+    Invalid,
     /// The set failed its check. These packets have been taken out of it, and must be vetted.
     Recheck(Vec<Packet>),
     /// The set failed its check although every bare shred was vetted, and has begun a search.
@@ -50,26 +50,40 @@ pub enum InsertOutcome {
 
 impl InsertOutcome {
     /// Whether the set has taken the shred.
-    pub(crate) fn is_useful(&self) -> bool {
+    pub fn is_useful(&self) -> bool {
         !matches!(self, Self::Spare | Self::Rebuilding)
     }
 }
 
 /// The first try to rebuild a set, from just enough shreds. Any thread can make it.
 pub struct Rebuild {
-    pub(crate) header: VerifiedHeader,
+    header: VerifiedHeader,
     shreds: PartialSet,
     secret: u64,
 }
 
 /// Its result. A set that has failed its check comes back as it was.
-pub(crate) struct Rebuilt {
-    pub(crate) header: VerifiedHeader,
-    pub(crate) result: Result<Arc<CodedSet>, PartialSet>,
+pub struct Rebuilt {
+    header: VerifiedHeader,
+    result: Result<Arc<CodedSet>, PartialSet>,
+}
+
+impl Rebuilt {
+    pub fn set(&self) -> SetKey {
+        SetKey::of(&self.header)
+    }
+
+    pub fn has_passed(&self) -> bool {
+        self.result.is_ok()
+    }
 }
 
 impl Rebuild {
-    pub(crate) fn run(self, compute: &dyn Compute) -> Rebuilt {
+    pub fn set(&self) -> SetKey {
+        SetKey::of(&self.header)
+    }
+
+    pub fn run(self, compute: &dyn Compute) -> Rebuilt {
         let Self { header, mut shreds, secret } = self;
         Rebuilt { result: shreds.decode(compute, &header, secret).or(Err(shreds)), header }
     }
@@ -144,7 +158,7 @@ impl Search {
 
 /// Holds at most one shred for each index.
 #[derive(Default)]
-pub struct PartialSet {
+pub(crate) struct PartialSet {
     /// The indices of the shreds of both kinds.
     held: ShredBitmap,
     verified_indices: ShredBitmap,
@@ -161,13 +175,13 @@ pub struct PartialSet {
 
 impl PartialSet {
     /// How many shreds it holds.
-    pub(crate) fn len(&self) -> usize {
+    fn len(&self) -> usize {
         self.verified.len() + self.bare.len()
     }
 
-    /// The indices that a repair request need not ask for. They are fewer than the set needs.
-    pub fn usable(&self) -> ShredBitmap {
-        if self.search.is_some() { self.verified_indices } else { self.held }
+    pub(crate) fn holding(&self) -> Holding {
+        let usable = if self.search.is_some() { self.verified_indices } else { self.held };
+        Holding { usable, shreds: self.len() }
     }
 
     /// Drops the vetted shreds of these senders. If there were any, the set may be sound again, so another
@@ -352,7 +366,7 @@ impl PartialSet {
 
     fn failed(&mut self, out: &mut Outputs, header: &VerifiedHeader) -> InsertOutcome {
         if self.verified.len() == header.shape.data() {
-            return InsertOutcome::Invalid(Box::new(**header));
+            return InsertOutcome::Invalid;
         }
         self.has_failed = true;
         let slab = self.slab.take();
