@@ -4,6 +4,7 @@ use std::backtrace::Backtrace;
 use std::io::{self, IsTerminal};
 use std::process::ExitCode;
 
+use serde::de::{Error, Unexpected};
 use serde::{Deserialize, Deserializer};
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
@@ -29,7 +30,11 @@ enum Format {
 }
 
 fn level<'de, D: Deserializer<'de>>(from: D) -> Result<LevelFilter, D::Error> {
-    String::deserialize(from)?.parse().map_err(serde::de::Error::custom)
+    let text = String::deserialize(from)?;
+    // The library would take an empty text for `error`, and hide every warning.
+    let level = text.parse().ok().filter(|_| !text.is_empty());
+    let expected = &"off, error, warn, info, debug or trace";
+    level.ok_or_else(|| D::Error::invalid_value(Unexpected::Str(&text), expected))
 }
 
 impl Default for Log {
@@ -84,5 +89,19 @@ impl Log {
             log.drain();
         }));
         (queue, LogLevel(handle))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    // Bug 2010.
+    #[test]
+    fn an_empty_level_is_refused_with_the_names_of_the_levels() {
+        let level =
+            |text: &str| toml::from_str::<Log>(&format!("level = {text:?}")).map(|it| it.level);
+        assert!(level("").unwrap_err().to_string().contains("warn, info, debug"));
+        assert_eq!(level("WARN"), Ok(LevelFilter::WARN));
     }
 }
