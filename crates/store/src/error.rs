@@ -139,11 +139,11 @@ impl Error {
 }
 
 impl Error {
-    /// Whether a read has failed for a want of rights, memory or descriptors, which says nothing about the bytes.
+    /// Whether a read has failed for a want of rights, memory, descriptors or alignment, which says nothing about the bytes.
     pub(crate) fn is_refusal(&self) -> bool {
-        use io::ErrorKind::{OutOfMemory, PermissionDenied};
+        use io::ErrorKind::{InvalidInput, OutOfMemory, PermissionDenied};
         let Self::Io { cause, .. } = self else { return false };
-        matches!(cause.kind(), PermissionDenied | OutOfMemory)
+        matches!(cause.kind(), PermissionDenied | OutOfMemory | InvalidInput)
             || matches!(cause.raw_os_error(), Some(libc::EMFILE | libc::ENFILE))
     }
 

@@ -51,17 +51,30 @@ struct OsFile {
     cached: bool,
 }
 
+impl OsFile {
+    /// Every transfer is aligned to a page, so direct I/O refuses one only if it needs more. The cache would be no
+    /// way out: each commit would rewrite a sector that has confirmed pages, and a power cut could tear that.
+    fn explain(&self, error: io::Error) -> io::Error {
+        if self.cached || Errno::from_io_error(&error) != Some(Errno::INVAL) {
+            return error;
+        }
+        let cause = "the disk refuses direct I/O in pages of 4,096 bytes; a data folder needs a disk \
+                     and a file system whose sectors are no larger";
+        io::Error::new(io::ErrorKind::InvalidInput, cause)
+    }
+}
+
 impl DiskFile for OsFile {
     fn size(&self) -> io::Result<u64> {
         Ok(self.file.metadata()?.len())
     }
 
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        self.file.read_exact_at(buffer, offset)
+        self.file.read_exact_at(buffer, offset).map_err(|error| self.explain(error))
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        self.file.write_all_at(bytes, offset)?;
+        self.file.write_all_at(bytes, offset).map_err(|error| self.explain(error))?;
         // Sync at once, for two reasons. Cached bytes would otherwise all be flushed at the end of
         // the block, which delays it. And the kernel may forget a failed write-back once this file
         // is closed.
@@ -102,5 +115,19 @@ impl DiskFile for OsFile {
 
     fn sync(&self) -> io::Result<()> {
         self.file.sync_data().inspect_err(|_| drop_cached_pages(&self.file))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    // Bug 2034.
+    #[test]
+    fn a_transfer_that_direct_io_refuses_names_the_size_of_the_sectors() {
+        let file = OsFile { file: tempfile::tempfile().unwrap(), cached: false };
+        // No ordinary disk has such sectors, but every file refuses this offset with the same code.
+        let errors = [file.write_at(&[0], u64::MAX), file.read_at(&mut [0], u64::MAX)];
+        assert!(errors.iter().all(|it| it.as_ref().unwrap_err().to_string().contains("sectors")));
     }
 }
