@@ -110,10 +110,9 @@ fn a_leaver_is_heard_while_a_lane_that_lags_is_in_its_epoch() {
     assert!(!hears_the_leaver(&net));
 }
 
-// Bug 1283.
+// The limit that was bug 1283.
 #[test]
-#[should_panic(expected = "the leaver is still heard")]
-fn a_leaver_is_not_heard_for_ever_because_one_lane_is_stuck_in_its_epoch() {
+fn a_leaver_is_heard_while_a_lane_is_stuck_in_its_epoch_and_for_only_a_minute_after_that() {
     let mut net = three_nodes(2);
     let longer = EpochSpec { last_slot: Slot(999), ..cluster(&net).epochs()[0].spec().clone() };
     net.nodes[0].core.add_epoch(net.now, longer).unwrap();
@@ -123,7 +122,10 @@ fn a_leaver_is_not_heard_for_ever_because_one_lane_is_stuck_in_its_epoch() {
         open(&mut net, round, 1).unwrap();
         net.run(1000);
     }
-    assert!(!hears_the_leaver(&net), "the leaver is still heard");
+    assert!(hears_the_leaver(&net));
+    open(&mut net, 1600, 1).unwrap();
+    net.run(60_000);
+    assert!(!hears_the_leaver(&net));
 }
 
 // Bug 1052.

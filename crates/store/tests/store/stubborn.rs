@@ -39,29 +39,32 @@ fn a_start_whose_own_writes_fail_recovers_nothing_that_a_power_cut_would_take() 
     });
 }
 
-/// Kills a store before its last sync, and starts it on a disk where so many steps fail from each step on.
-fn start_with_failures(count: usize) {
+// Bug 723.
+#[test]
+fn a_write_or_a_sync_that_fails_during_a_start_does_not_stop_it() {
     let Frail { disk, mut store, .. } = Frail::new();
     drop(store.keeper());
     let killed = steps_of(&disk, || apply(&mut store, &Block::new(0, None, SET).writes())).pop();
     for first in 0..8 {
         let disk = FrailDisk::new(killed.clone().unwrap());
-        disk.machine().failing = first..first + count;
+        disk.machine().failing = first..first + 2;
         assert!(try_open(&disk).is_ok(), "it does not open");
     }
 }
 
-// Bug 723.
+// The limit that was bug 723.
 #[test]
-fn a_write_or_a_sync_that_fails_during_a_start_does_not_stop_it() {
-    start_with_failures(2);
-}
-
-// Bug 723.
-#[test]
-#[should_panic(expected = "it does not open")]
-fn a_disk_that_takes_no_writes_opens_after_a_crash() {
-    start_with_failures(1000);
+fn after_a_crash_a_disk_that_takes_no_writes_is_refused_and_its_folder_opens_whole_on_a_sound_one()
+{
+    let (Frail { disk, mut store, .. }, block) = (Frail::new(), Block::new(0, None, SET));
+    drop(store.keeper());
+    let killed = steps_of(&disk, || apply(&mut store, &block.writes())).pop().unwrap();
+    let disk = FrailDisk::new(killed.clone());
+    disk.machine().failing = 0..usize::MAX;
+    assert!(matches!(try_open(&disk), Err(Error::Io { .. })));
+    let copy = Frail::open(disk.machine().image.clone());
+    assert_eq!(copy.recovered, Frail::open(killed).recovered);
+    assert_eq!(copy.store.reader().read_block(block.info.block).unwrap(), block.bytes);
 }
 
 // Bug 723.

@@ -478,10 +478,9 @@ fn a_segment_that_is_put_back_replaces_its_stand_in_in_the_archive() {
     found.restart_on(found.frail.image()).assert_reads(&blocks);
 }
 
-// Bug 1392.
+// The limit that was bug 1392.
 #[test]
-#[should_panic(expected = "NotHeld")]
-fn a_freed_fork_whose_segment_never_moved_is_not_held_although_the_later_segments_are_lost() {
+fn a_freed_fork_whose_prune_is_lost_reads_as_damaged_until_it_is_pruned_again() {
     let blocks = history();
     let (mut rig, fork) = (Rig::holding(&blocks[..5]), Block::new(7, Some(&blocks[4]), SET));
     apply(&mut rig.frail.store, &fork.writes());
@@ -489,8 +488,11 @@ fn a_freed_fork_whose_segment_never_moved_is_not_held_although_the_later_segment
     apply(&mut rig.frail.store, &[Write::Drop(vec![Dropped::Pruned(fork.info.block)])]);
     let last = rig.reader.locate(blocks[20].info.block).unwrap().remove(0).0;
     let keeps = |file: &Path| file.starts_with("/data/segments") && file <= last.as_path();
-    let found = rig.restart_on(recover_with(&rig, &rig.archive, keeps).unwrap());
-    assert!(matches!(found.read(&fork), Err(Error::NotHeld(_))));
+    let mut found = rig.restart_on(recover_with(&rig, &rig.archive, keeps).unwrap());
+    assert!(matches!(found.read(&fork), Err(Error::Damaged(_))));
+    found.assert_reads(&blocks[..20]);
+    apply(&mut found.frail.store, &[Write::Drop(vec![Dropped::Pruned(fork.info.block)])]);
+    assert!(matches!(found.restart().read(&fork), Err(Error::NotHeld(_))));
 }
 
 // Bug 1137.
