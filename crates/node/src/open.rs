@@ -6,7 +6,7 @@ use kestrel_protocol::{
     BadCluster, EpochSpec, FeedPolicy, Identity, Instructions, Protocol, Term, Time, TreeCompute,
     Uncached, WallOffset,
 };
-use kestrel_shred::{BlockRef, ClusterId, PublicKey, Slot};
+use kestrel_shred::{BlockRef, ClusterId, Lanes, PublicKey, Slot};
 use kestrel_store::{Reader, Store};
 
 use crate::client::numbering::blocks_of;
@@ -140,12 +140,14 @@ pub(crate) fn check_cluster(config: &Config, found: ClusterId) -> Result<(), Sta
 }
 
 fn check_folder(config: &Config, reader: &Reader) -> Result<(), StartError> {
-    let (file, folder) = (config.cluster.schedule().lanes(), reader.lanes());
-    if file != folder {
-        return Err(StartError::OtherLanes { file, folder });
-    }
+pub(crate) fn check_lanes(config: &Config, folder: Lanes) -> Result<(), StartError> {
+    let file = config.cluster.schedule().lanes();
+    if file == folder { Ok(()) } else { Err(StartError::OtherLanes { file, folder }) }
+}
+
+    check_lanes(config, reader.lanes())?;
     if let (Some(before), None) = (reader.needs_archive_before(), &config.history) {
-        return Err(StartError::NoArchive(file.slot_of(before)));
+        return Err(StartError::NoArchive(reader.lanes().slot_of(before)));
     }
     Ok(())
 }

@@ -286,6 +286,33 @@ async fn the_doctor_does_not_approve_an_archive_that_takes_no_writes() {
     net.at(0, "doctor").says(1, "FAIL archive");
 }
 
+// Bug 1800.
+#[test]
+fn the_doctor_finds_a_socket_whose_directory_is_missing() {
+    let (net, systemds) = (Devnet::init(1, 0), "\"unix:/run/kestrel-that-is-absent/api.sock\"");
+    net.edit(CONFIG, "listen = [", &format!("listen = [{systemds}, "));
+    let warned = net.at(0, "doctor");
+    assert!(warned.mentions("/run/kestrel-that-is-absent") && !warned.mentions("FAIL api"));
+    let own = net.path("sockets/api.sock");
+    net.edit(CONFIG, systemds, &format!("{systemds}, \"unix:{}\"", own.display()));
+    net.at(0, "doctor").says(1, "FAIL api");
+    fs::create_dir(net.path("sockets")).unwrap();
+    assert!(!net.at(0, "doctor").mentions("FAIL api"));
+}
+
+// Bug 2006.
+#[test]
+fn a_recovery_refuses_a_validator_file_with_other_lanes() {
+    let net = Devnet::init(1, 0);
+    let sound = net.text("validators.toml");
+    net.write("validators.toml", format!("lanes = 4\n{}", sound.replace("lanes = 1\n", "")));
+    for command in ["recover", "recover --quick"] {
+        net.at(0, command).says(2, "has 4 lanes, and the data folder was made for 1");
+    }
+    net.write("validators.toml", sound);
+    assert!(net.at(0, "recover --quick").mentions("Recovered"));
+}
+
 // Bug 1345.
 #[test]
 fn the_doctor_fails_a_config_that_the_node_would_refuse() {

@@ -22,7 +22,7 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use kestrel_shred::{BlockRef, ClusterId};
+use kestrel_shred::{BlockRef, ClusterId, Lanes};
 
 use crate::archive::identity::ArchiveId;
 use crate::error::Result;
@@ -95,6 +95,11 @@ impl Recovery {
     /// The cluster that the folder belongs to.
     pub fn cluster(&self) -> ClusterId {
         self.stock.folder.identity.cluster
+    }
+
+    /// How many lanes the folder was made for.
+    pub fn lanes(&self) -> Lanes {
+        self.stock.folder.identity.lanes
     }
 
     /// Lets the recovery read the segments that have moved to `archive`. It fails if the folder shows that this is not
