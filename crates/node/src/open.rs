@@ -9,6 +9,7 @@ use kestrel_protocol::{
 use kestrel_shred::{BlockRef, ClusterId, Lanes, PublicKey, Slot};
 use kestrel_store::{Reader, Store};
 
+use crate::client::epoch_check::EpochCheck;
 use crate::client::numbering::blocks_of;
 use crate::config::{Config, Start, StartCut};
 use crate::error::{Error, StartError};
@@ -139,12 +140,12 @@ pub(crate) fn check_cluster(config: &Config, found: ClusterId) -> Result<(), Sta
     Ok(())
 }
 
-fn check_folder(config: &Config, reader: &Reader) -> Result<(), StartError> {
 pub(crate) fn check_lanes(config: &Config, folder: Lanes) -> Result<(), StartError> {
     let file = config.cluster.schedule().lanes();
     if file == folder { Ok(()) } else { Err(StartError::OtherLanes { file, folder }) }
 }
 
+fn check_folder(config: &Config, reader: &Reader) -> Result<(), StartError> {
     check_lanes(config, reader.lanes())?;
     if let (Some(before), None) = (reader.needs_archive_before(), &config.history) {
         return Err(StartError::NoArchive(reader.lanes().slot_of(before)));
@@ -177,8 +178,9 @@ fn join_late(
         warn_of_bad_entries(&epoch);
         match protocol.add_epoch(now, epoch.clone()) {
             Err(BadCluster::EpochUnchecked(first)) => {
-                let stored = reader.chain(first.., 1)?.pop();
-                protocol.add_old_epoch(now, epoch, stored)?
+                let mut check = EpochCheck::new(protocol.cluster(), &epoch, first)?;
+                while !check.step(reader)? {}
+                protocol.add_old_epoch(now, epoch, &check.compared)?
             }
             answer => answer?,
         }

@@ -5,13 +5,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kestrel_protocol::{
-    BadCluster, BlockInfo, Cluster, EpochSpec, PeerTable, PeersTime, RootError, SignerFault, Topic,
+    BadCluster, Cluster, EpochSpec, PeerTable, PeersTime, RootError, SignerFault, Topic,
 };
 use kestrel_shred::{BlockId, BlockRef, Lane, Lanes, PublicKey, Slot};
 use tokio::sync::watch;
 
 use crate::client::command::Command;
 use crate::client::deliveries::Deliveries;
+use crate::client::epoch_check::EpochCheck;
 use crate::client::mailbox::{Mailer, StopOnDrop};
 use crate::client::numbering::{InSlots, View, blocks_of};
 use crate::client::publisher::Publisher;
@@ -312,15 +313,25 @@ impl Transport {
     /// [`Error::ArchiveDown`], call again later: a damaged index hides the rooted blocks for now.
     pub async fn add_epoch(&self, spec: EpochSpec) -> Result<(), Error> {
         warn_of_bad_entries(&spec);
-        let add = |spec, stored| {
-            self.mailer().call(move |reply| Command::AddEpoch { spec, stored, reply })
+        let add = |compared| {
+            let spec = spec.clone();
+            self.mailer().call(move |reply| Command::AddEpoch { spec, compared, reply })
         };
-        match add(spec.clone(), None).await {
-            Err(Error::Epoch(BadCluster::EpochUnchecked(first))) => {
-                let stored = self.first_rooted_from(first).await?;
-                add(spec, stored).await
+        let first = match add(Vec::new()).await {
+            Err(Error::Epoch(BadCluster::EpochUnchecked(first))) => first,
+            answer => return answer,
+        };
+        let cluster = self.mailer().call(Command::GetCluster).await?;
+        let mut check = EpochCheck::new(&cluster, &spec, first)?;
+        loop {
+            let has_ended;
+            (has_ended, check) = self.reads()?.start(|it| Ok((check.step(it)?, check))).await?;
+            if has_ended {
+                match add(check.compared.clone()).await {
+                    Err(Error::Epoch(BadCluster::EpochUnchecked(_))) => {}
+                    answer => return answer,
+                }
             }
-            answer => answer,
         }
     }
 
@@ -351,10 +362,6 @@ impl Transport {
     /// A snapshot of the node's counters and histograms, for metrics.
     pub async fn stats(&self) -> Result<Stats, Error> {
         self.mailer().call(Command::GetStats).await.in_slots(self.lanes())
-    }
-
-    async fn first_rooted_from(&self, slot: Slot) -> Result<Option<BlockInfo>, Error> {
-        self.reads()?.start(move |it| Ok(it.chain(slot.., 1)?.pop())).await
     }
 
     fn reads(&self) -> Result<&Reads, Error> {

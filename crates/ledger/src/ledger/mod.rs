@@ -239,11 +239,6 @@ impl Ledger {
         self.forks.holds(block)
     }
 
-    /// What is known of the [root](Self::root).
-    pub fn root_info(&self) -> Option<BlockInfo> {
-        self.forks.first_rooted_from(self.root()?.slot)
-    }
-
     /// How many of the latest polls are unanswered.
     pub fn unanswered_polls(&self, now: Time) -> usize {
         self.status_poller.silences(now)

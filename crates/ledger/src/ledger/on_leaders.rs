@@ -18,13 +18,13 @@ use crate::ledger::Ledger;
 
 impl Ledger {
     /// Puts a validator set in force unless the rooted chain contradicts it, and returns the places that it has
-    /// gained. `stored` is the first block of the store's chain from those on, if memory does not reach that far back.
+    /// gained. `compared` has, for each lane, the stretch of the store's chain in which the epoch rules out no block.
     pub fn add_old_epoch(
         &mut self,
         link: &mut Link,
         broadcast: &mut Broadcast,
         spec: EpochSpec,
-        stored: Option<BlockInfo>,
+        compared: &[Option<RangeInclusive<Slot>>],
     ) -> Result<Option<RangeInclusive<Slot>>, BadCluster> {
         if spec.first_slot < link.env.cluster.kept_from() {
             return Ok(None);
@@ -39,7 +39,7 @@ impl Ledger {
         match gained.clone() {
             None => self.records.add_epoch(spec),
             Some(gained) => {
-                self.check_final_blocks(&cluster, *gained.start(), stored)?;
+                self.check_final_blocks(&cluster, &gained, compared)?;
                 broadcast.enter_epoch(link, cluster, gained.clone());
                 self.enter_epoch(link, broadcast, spec, gained);
             }
@@ -53,21 +53,26 @@ impl Ledger {
         self.records.is_saving_epoch(&slots)
     }
 
-    /// Fails if `cluster` rules out a block from slot `first` on that is rooted or about to be. Of those
-    /// that have left memory, only the first is compared.
+    /// Fails if `cluster` rules out a block in these places that is rooted or about to be, or if one has left memory
+    /// without being `compared`.
     fn check_final_blocks(
         &self,
         cluster: &Cluster,
-        first: Slot,
-        stored: Option<BlockInfo>,
+        places: &RangeInclusive<Slot>,
+        compared: &[Option<RangeInclusive<Slot>>],
     ) -> Result<(), BadCluster> {
-        if stored.is_none() && self.forks.values().any(|lane| lane.is_long_final(first)) {
-            return Err(BadCluster::EpochUnchecked(first));
+        let (lanes, first, last) = (cluster.lanes(), *places.start(), *places.end());
+        for (number, forks) in self.forks.values().enumerate() {
+            let from = first.max(forks.start_slot());
+            let rest = match compared.get(number) {
+                Some(Some(done)) if done.contains(&from) => done.end().0.checked_add(1).map(Slot),
+                _ => Some(from),
+            };
+            if rest.is_some_and(|slot| slot <= last && forks.is_long_final(slot)) {
+                return Err(BadCluster::EpochUnchecked(first));
+            }
         }
-        let lanes = cluster.lanes();
-        let last = lanes.last_place(cluster.epoch(first).spec().last_slot);
-        let remembered = lanes.iter().flat_map(|lane| self.final_blocks_from(lane, first));
-        let mut blocks = stored.into_iter().chain(remembered);
+        let mut blocks = lanes.iter().flat_map(|lane| self.final_blocks_from(lane, first));
         let wrong = blocks.find(|it| it.block.slot <= last && cluster.epoch_rules_out(it));
         wrong.map_or(Ok(()), |info| Err(BadCluster::EpochTooLate(lanes.slot_of(info.block.slot))))
     }

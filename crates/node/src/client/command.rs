@@ -12,6 +12,7 @@ use crate::block::Block;
 use crate::client::block::Standing;
 use crate::client::byte_stream::ByteStream;
 use crate::client::deliveries::Deliveries;
+use crate::client::epoch_check::Compared;
 use crate::client::numbering::View;
 use crate::client::replay::Resume;
 use crate::client::subscription::Subscription;
@@ -59,11 +60,10 @@ pub(crate) enum Command {
     AllowSigningFrom(Slot, Replier<()>),
     ExpectSlot(Slot, Replier<()>),
     CompareClocks(Replier<PeersTime>),
-    /// Answered when the epoch is on disk. The block is the epoch's first rooted one, if that has had to be
-    /// looked up in the store.
+    /// Answered when the epoch is on disk.
     AddEpoch {
         spec: EpochSpec,
-        stored: Option<BlockInfo>,
+        compared: Compared,
         reply: Replier<()>,
     },
     /// Without a key, the vote is for every other member.

@@ -9,6 +9,7 @@ pub(crate) mod block_range;
 pub(crate) mod byte_stream;
 pub(crate) mod command;
 pub(crate) mod deliveries;
+pub(crate) mod epoch_check;
 pub(crate) mod mailbox;
 pub(crate) mod numbering;
 mod open_calls;

@@ -79,10 +79,10 @@ impl<H: Host> Core<H> {
                 answer(reply, self.protocol.expect_slot(now, slot).map_err(Error::from))
             }
             Command::CompareClocks(reply) => answer(reply, Ok(self.protocol.compare_clocks())),
-            Command::AddEpoch { spec, stored, reply } => {
+            Command::AddEpoch { spec, compared, reply } => {
                 let first = spec.first_slot;
                 let added = match &mut self.protocol {
-                    Layers::Full(it) => it.add_old_epoch(now, spec, stored),
+                    Layers::Full(it) => it.add_old_epoch(now, spec, &compared),
                     Layers::Transport(it) => it.add_epoch(now, spec),
                 };
                 match added {

@@ -208,6 +208,51 @@ fn an_epoch_that_begins_before_the_remembered_roots_is_checked_against_the_store
     });
 }
 
+// Bug 2007.
+#[test]
+fn an_epoch_is_refused_whichever_rooted_block_it_rules_out() {
+    let (len, long) = (Recovered::RECENTLY_ROOTED as u64 + 3000, 2500);
+    for (lanes, start) in [(1, 0), (1, 10), (2, 0)] {
+        let mut rig = Rig::until(0, 2);
+        rig.file.lanes = kestrel_node::Lanes::new(lanes).unwrap();
+        rig.file.genesis_unix_ms -= len * 400;
+        let (mut writes, mut chain) = (Vec::new(), Vec::new());
+        for slot in 0..len {
+            let bytes = vec![7; if slot == long { 2000 } else { 1 }];
+            let set = signed(&rig, Slot((slot + 1) * lanes - 1), chain.last().copied(), &bytes);
+            writes.extend(block_writes(&set).into_iter().filter(|_| slot >= start));
+            chain.extend(set.header().block());
+        }
+        writes.push(Write::Start(chain[start as usize..].into()));
+        let (disk, mut config) = (Arc::new(FrailDisk::new(Image::default())), rig.config(0));
+        let (folder, cluster) = (&config.data_dir, rig.file.cluster);
+        kestrel_node::store::Store::format_with_lanes(
+            disk.clone(),
+            folder,
+            cluster,
+            rig.file.lanes,
+        )
+        .unwrap();
+        let mut store = kestrel_testkit::open_store(disk.clone(), folder, cluster);
+        assert!(store.apply(&writes).iter().all(Result::is_ok));
+        drop(store);
+
+        config.disk = Some(disk);
+        let node = Node::start(config).unwrap();
+        let leaders = Vec::from_iter(rig.keys[..lanes as usize].iter().rev().map(|it| it.public()));
+        let epoch = |max| EpochSpec {
+            max_block_bytes: Some(max),
+            leaders: leaders.clone(),
+            ..rig.epoch(1, 0)
+        };
+        run(async {
+            let refusal = BadCluster::EpochTooLate(Slot(long));
+            assert_eq!(node.add_epoch(epoch(1999)).await, Err(refusal.into()));
+            node.add_epoch(epoch(2000)).await
+        });
+    }
+}
+
 #[test]
 fn an_opening_before_the_remembered_roots_is_checked_against_the_store() {
     let mut rig = Rig::until(0, 2);

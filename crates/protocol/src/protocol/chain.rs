@@ -105,21 +105,22 @@ impl Protocol {
     ///
     /// An epoch that begins before [`Cluster::kept_from`](crate::Cluster::kept_from) changes nothing, and causes no event.
     pub fn add_epoch(&mut self, now: Time, spec: EpochSpec) -> Result<(), BadCluster> {
-        self.add_old_epoch(now, spec, None)
+        self.add_old_epoch(now, spec, &[])
     }
 
     /// The same, for an epoch that was refused with [`BadCluster::EpochUnchecked`], because the
-    /// protocol remembers only the end of the rooted chain. `stored` is the first block of the
-    /// store's chain that is in the slot which that refusal names, or later.
+    /// protocol remembers only the end of the rooted chain. `compared` has, for each lane, the stretch
+    /// of the store's chain in which the caller has found no block that the epoch rules out. If the chain has
+    /// outgrown that meanwhile, the refusal is repeated.
     pub fn add_old_epoch(
         &mut self,
         now: Time,
         spec: EpochSpec,
-        stored: Option<BlockInfo>,
+        compared: &[Option<RangeInclusive<Slot>>],
     ) -> Result<(), BadCluster> {
         self.advance_to(now);
         if let Some(gained) =
-            self.ledger.add_old_epoch(&mut self.link, &mut self.broadcast, spec, stored)?
+            self.ledger.add_old_epoch(&mut self.link, &mut self.broadcast, spec, compared)?
         {
             self.follow.forget_places(now, |place| gained.contains(&place));
         }

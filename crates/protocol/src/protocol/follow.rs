@@ -155,10 +155,13 @@ impl Protocol {
         while let Some(told) = self.follow.poll() {
             match told {
                 // The upstream has compared the epoch with its stored chain, so the blocks in memory are enough here.
-                Told::Epoch(spec) => match self.add_old_epoch(now, spec, self.ledger.root_info()) {
-                    Ok(()) | Err(BadCluster::TooManyWaiting) => {}
-                    Err(refusal) => self.follow.note_refusal(now, refusal),
-                },
+                Told::Epoch(spec) => {
+                    let all = vec![Some(Slot(0)..=Slot(u64::MAX)); self.cluster().lanes().count()];
+                    match self.add_old_epoch(now, spec, &all) {
+                        Ok(()) | Err(BadCluster::TooManyWaiting) => {}
+                        Err(refusal) => self.follow.note_refusal(now, refusal),
+                    }
+                }
                 Told::Root(mut tips, dated) => {
                     tips.retain(|&(lane, tip)| tip >= self.root_of(lane));
                     if tips.is_empty() {

@@ -104,19 +104,23 @@ fn an_epoch_cannot_change_who_led_a_rooted_block() {
 }
 
 #[test]
-fn an_epoch_that_contradicts_the_rooted_chain_is_refused_however_long_ago_it_starts() {
+fn an_old_epoch_is_taken_only_once_every_rooted_block_that_has_left_memory_has_been_compared() {
     let mut net = Net::new(ValidatorFile { slot_ms: 10, ..file(vec![1; 3]) });
     let chain = net.chain(0..4200, 10);
     net.run(1000);
-    let stored = net.nodes[1].protocol.forks().map(|(info, _)| info).nth(1);
     net.set_root(1, chain[4199]);
     let ended = ending(0, ValidatorFile { slot_ms: 10, ..file(vec![1; 3]) });
     net.cluster = Arc::new(Cluster::new(ended).unwrap());
     net.restart(1, net.nodes[1].disk.clone());
     assert_eq!(add(&mut net, 1, epoch(1, 1)), Err(BadCluster::EpochUnchecked(Slot(1))));
-    let mut add_old = |spec| net.with(1, |it, now| it.add_old_epoch(now, spec, stored));
-    assert_eq!(add_old(epoch(1, 1)), Err(BadCluster::EpochTooLate(Slot(1))));
-    assert_eq!(add_old(epoch(1, 0)), Ok(()));
+    let mut add_old = |spec, first, last| {
+        net.with(1, |it, now| it.add_old_epoch(now, spec, &[Some(Slot(first)..=Slot(last))]))
+    };
+    // The chain may have grown at either end since it was compared.
+    assert_eq!(add_old(epoch(1, 0), 0, 50), Err(BadCluster::EpochUnchecked(Slot(1))));
+    assert_eq!(add_old(epoch(1, 0), 2, 4199), Err(BadCluster::EpochUnchecked(Slot(1))));
+    assert!(matches!(add_old(epoch(1, 1), 0, 200), Err(BadCluster::EpochTooLate(_))));
+    assert_eq!(add_old(epoch(1, 0), 0, 200), Ok(()));
 }
 
 #[test]
