@@ -28,11 +28,11 @@ def trial(folder: Path) -> str | None:
         add(slot, 0)
         if CONTROL or slot == 2:
             add(slot, 1)
+    assert until(lambda: node.status().archive.archived_before > 3, 20), "nothing has moved"
     if not CONTROL:
         add(3, 1)
     time.sleep(3)
     before = node.status().archive.archived_before
-    assert before > 3, "nothing has moved"
     moved = b"".join(it.read_bytes() for it in archive.glob("*/*/*/*"))
     local = [block for block, sample in samples.items() if block.slot < before and sample not in moved]
     return f"archived_before is {before}, and the archive lacks the final blocks {local}" if local else None
