@@ -93,14 +93,14 @@ impl proto::Cut {
 
 impl From<Vote> for proto::Vote {
     fn from(Vote { from, bytes, missed }: Vote) -> Self {
-        Self { sender: name_bytes(from.0), data: bytes, missed }
+        Self { sender: name_bytes(from.0), data: bytes, missed, via: None }
     }
 }
 
 impl TryFrom<proto::Vote> for Vote {
     type Error = Status;
 
-    fn try_from(proto::Vote { sender, data, missed }: proto::Vote) -> Result<Self, Status> {
+    fn try_from(proto::Vote { sender, data, missed, .. }: proto::Vote) -> Result<Self, Status> {
         Ok(Self { from: PublicKey(name("sender", &sender)?), bytes: data, missed })
     }
 }

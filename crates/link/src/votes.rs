@@ -47,7 +47,7 @@ const RECEIVERS_BURST: Duration = ms(1000);
 #[non_exhaustive]
 pub enum VoteError {
     #[error(
-        "the vote is {0} bytes, and may be at most {MAX_VOTE_BYTES}; split it, or publish it as a block"
+        "the vote is {0} bytes, and may be at most {MAX_VOTE_BYTES}; send it as a message instead"
     )]
     TooLong(usize),
     #[error("{0} is not a member; add the epoch that lists it")]

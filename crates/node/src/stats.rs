@@ -33,6 +33,8 @@ pub struct Stats {
     pub subscribers_cut_off: u64,
     /// The votes that were dropped because their reader was slow, or their topic had none.
     pub votes_unread: u64,
+    /// The votes of each topic.
+    pub votes: crate::VoteStats,
     /// The time from the start or opening of a block's slot until the block was complete.
     pub completion_delay: Histogram,
     /// How long each turn of the packet thread took. Arriving packets wait during a turn.

@@ -335,6 +335,17 @@ impl Transport {
         }
     }
 
+    /// The leaders of the running slot and those after it, `slots` in all and at most 1,024, as far as they are known. Each comes
+    /// once, the soonest first. They are those of the handle's [lane](Self::lane), or else of all lanes.
+    pub async fn coming_leaders(&self, slots: usize) -> Result<Vec<PublicKey>, Error> {
+        let (running, cluster) = self.mailer().call(Command::GetSchedule).await?;
+        let slots = (running.unwrap_or_default().0..=u64::MAX).take(slots.min(1024)).map(Slot);
+        let leaders =
+            slots.flat_map(|slot| self.view.places(slot)).filter_map(|it| cluster.signer(it));
+        let mut seen = std::collections::HashSet::new();
+        Ok(leaders.filter(|&key| seen.insert(key)).copied().collect())
+    }
+
     /// The cluster, with the epochs added so far. It says who leads each slot, and when. With several lanes,
     /// this is the handle's [lane](Cluster::lane), or else lane 0.
     pub async fn cluster(&self) -> Result<Arc<Cluster>, Error> {

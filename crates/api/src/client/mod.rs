@@ -22,6 +22,7 @@
 mod answers;
 mod blocks;
 mod connection;
+mod messages;
 mod streams;
 mod trust;
 
@@ -29,6 +30,7 @@ use std::net::IpAddr;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
+pub use kestrel_messages::PassedVote;
 use kestrel_node::{Block, Delivery, Topic};
 use kestrel_protocol::{BlockInfo, EpochSpec, HeldProof, PeerTable, PeersTime, Term, Time};
 use kestrel_shred::{BlockId, BlockRef, Lane, PublicKey, Slot};
@@ -43,6 +45,9 @@ use tonic::{Request, Status};
 pub use self::answers::{Event, Forks, LaneStatus, NodeStatus, Piece, TimedEvent};
 pub use self::blocks::{BlockRange, BlockRequests, Deliveries};
 use self::connection::Connection;
+use self::messages::Turns;
+pub use self::messages::{Listener, Message, PassedVotes, retry_after, was_not_delivered};
+pub(crate) use self::messages::{NOT_DELIVERED_KEY, RETRY_AFTER_KEY};
 pub use self::streams::{
     BlockReader, ByteStream, Publisher, SignRequests, SignerTask, Subscription, Votes,
 };
@@ -142,6 +147,7 @@ pub struct Client {
     channel: Channel,
     token: Option<Token>,
     lane: Option<u32>,
+    turns: Turns,
 }
 
 impl Client {
@@ -157,7 +163,8 @@ impl Client {
         for address in target.addresses().await? {
             match target.connect(address).await {
                 Ok(channel) => {
-                    return Ok(Self { channel, token: target.token.clone(), lane: None });
+                    let (token, turns) = (target.token.clone(), Turns::default());
+                    return Ok(Self { channel, token, lane: None, turns });
                 }
                 Err(why) => failure = target.unreachable(&why),
             }
@@ -304,7 +311,8 @@ impl Client {
 
     /// Reads the votes of `topic` that arrive from now on.
     pub async fn votes(&self, topic: Topic) -> Result<Votes, Status> {
-        let request = self.request(proto::StreamVotesRequest { topic: topic.0 });
+        let request =
+            self.request(proto::StreamVotesRequest { topic: topic.0, from_upstreams: false });
         Ok(Votes(self.stub().stream_votes(request).await?.into_inner()))
     }
 

@@ -81,6 +81,10 @@ fn waits(path: &str) -> bool {
                 | "StreamBlocks"
                 | "FetchBlock"
                 | "Watch"
+                | "Listen"
+                | "SendMessage"
+                | "SendToLeaders"
+                | "Ask"
         )
     )
 }

@@ -1,6 +1,8 @@
 //! A node's statistics as Prometheus metrics. Each scrape takes a new snapshot from the node, so
 //! the packet path does no work for Prometheus. `docs/operations.md` says how to read the metrics.
 
+mod topics;
+
 use std::time::Duration;
 
 use kestrel_node::{FeedStatus, Histogram, HistoryStats, LaneStatus, OutcomeStats, Stats, Status};
@@ -69,8 +71,13 @@ fn outcome_counts(it: &OutcomeStats) -> [(&'static str, &'static str, u64); 9] {
 }
 
 /// The text of `/metrics`.
-pub(super) fn page(status: &Status, stats: &Stats, peers: &PeerTable) -> String {
-    let mut families = Vec::new();
+pub(super) fn page(
+    status: &Status,
+    stats: &Stats,
+    peers: &PeerTable,
+    messages: &kestrel_messages::Stats,
+) -> String {
+    let mut families = topics::families(messages, &stats.votes);
     let mut outcomes = Vec::new();
     for (name, help, count) in counts(stats).chain(outcome_counts(&stats.outcomes)) {
         match name.strip_prefix(OUTCOME) {

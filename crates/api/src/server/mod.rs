@@ -10,6 +10,7 @@ mod connections;
 mod credentials;
 mod events;
 mod listen;
+mod messages;
 mod metrics;
 mod monitor;
 mod options;
@@ -37,6 +38,7 @@ use tonic_health::pb::health_server::HealthServer;
 
 pub use self::credentials::Credentials;
 use self::listen::Listener;
+use self::messages::Questions;
 use self::monitor::Monitor;
 use self::options::Access;
 pub use self::options::{Options, ServeError, Tls};
@@ -231,7 +233,11 @@ impl Server {
     /// Answers calls until the node stops.
     pub async fn serve(self, node: impl Into<Transport>) {
         let node = node.into();
-        let monitor = Monitor::new(node.clone());
+        // Peers are told from now on that nobody listens, and do not take the node for dead.
+        if let Err(why) = messages::messenger(&node) {
+            tracing::error!("{}", why.message());
+        }
+        let (monitor, questions) = (Monitor::new(node.clone()), Questions::new());
         let standard = reflection().add_service(HealthServer::new(monitor.clone()));
         let (mut tasks, mut threads) = (JoinSet::new(), Vec::new());
         tasks.spawn(monitor.clone().follow());
@@ -241,7 +247,7 @@ impl Server {
         }
         for mut grpc in self.listeners {
             let thread = grpc.thread.take();
-            let serving = grpc.serve(node.clone(), standard.clone());
+            let serving = grpc.serve(node.clone(), questions.clone(), standard.clone());
             match &thread {
                 Some(thread) => tasks.spawn_on(serving, &thread.runtime),
                 None => tasks.spawn(serving),
@@ -287,10 +293,11 @@ impl GrpcListener {
         Ok(Self { listener, access, signer: options.signer.clone(), transport, tls, thread })
     }
 
-    async fn serve(self, node: Transport, standard: Routes) {
+    async fn serve(self, node: Transport, questions: Questions, standard: Routes) {
         let Self { listener, access, signer, mut transport, tls, .. } = self;
         let readings = Readings::default();
-        let service = Service { node: node.clone(), access: access.clone(), signer, readings };
+        let service =
+            Service { node: node.clone(), access: access.clone(), signer, readings, questions };
         let service = TurbineServer::new(service).max_decoding_message_size(MAX_MESSAGE_BYTES);
         let readers = access.clone();
         let may_read = move |call: Request<()>| {

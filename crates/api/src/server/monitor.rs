@@ -133,7 +133,9 @@ impl Monitor {
         // These come first, so that the figures which follow include every event that is counted.
         let stats = ask(node.stats()).await?;
         let (status, peers) = tokio::try_join!(ask(node.status()), ask(node.peers()))?;
-        let page = metrics::page(&status, &stats, &peers);
+        let messages =
+            kestrel_messages::Messenger::of(node).map(|it| it.stats()).unwrap_or_default();
+        let page = metrics::page(&status, &stats, &peers, &messages);
         Ok(([(header::CONTENT_TYPE, prometheus::TEXT_FORMAT)], page))
     }
 }

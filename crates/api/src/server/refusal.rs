@@ -6,7 +6,7 @@ use kestrel_protocol::{BadCluster, PublishError};
 use tonic::metadata::MetadataValue;
 use tonic::{Code, Status};
 
-use crate::client::NO_BLOCK_KEY;
+use crate::client::{NO_BLOCK_KEY, RETRY_AFTER_KEY};
 
 /// The longest message. It travels in a header, where it can take three times this, and clients refuse
 /// headers of over 8 kB. An archive's error can hold a whole web page.
@@ -14,7 +14,12 @@ const MAX_MESSAGE_BYTES: usize = 1000;
 
 pub(super) fn refusal(error: Error) -> Status {
     let message = error.to_string();
-    Status::new(code(&error), &message[..message.floor_char_boundary(MAX_MESSAGE_BYTES)])
+    let mut refusal =
+        Status::new(code(&error), &message[..message.floor_char_boundary(MAX_MESSAGE_BYTES)]);
+    if let Error::Vote(VoteError::OverShare(wait)) = error {
+        refusal.metadata_mut().insert(RETRY_AFTER_KEY, (wait.as_millis() as u64 + 1).into());
+    }
+    refusal
 }
 
 /// Marks the refusal of a call that has made no block which any node can complete.

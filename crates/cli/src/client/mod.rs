@@ -9,6 +9,7 @@ mod fill;
 mod first_wave;
 mod forks;
 mod get;
+mod messages;
 mod peers;
 mod proofs;
 mod publish;
@@ -55,6 +56,9 @@ pub enum Command {
     Proofs(proofs::Args),
     SendVote(votes::SendArgs),
     Votes(votes::ReadArgs),
+    Send(messages::SendArgs),
+    Ask(messages::AskArgs),
+    Listen(messages::ListenArgs),
     Sign(sign::Args),
     TakeOver(take_over::Args),
 }
@@ -77,6 +81,9 @@ pub async fn run(command: Command) -> Outcome {
         Command::Proofs(args) => proofs::run(args).await,
         Command::SendVote(args) => votes::send(args).await,
         Command::Votes(args) => votes::read(args).await,
+        Command::Send(args) => messages::send(args).await,
+        Command::Ask(args) => messages::ask(args).await,
+        Command::Listen(args) => messages::listen(args).await,
         Command::Sign(args) => sign::run(args).await,
         Command::TakeOver(args) => take_over::run(args).await,
     }

@@ -4,6 +4,8 @@ use std::io::{self, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
+use kestrel_api::Status;
+use kestrel_api::client::PassedVote;
 use kestrel_node::{PublicKey, Topic, Vote};
 use serde_json::json;
 
@@ -44,6 +46,9 @@ pub struct ReadArgs {
     /// Stop after this many votes.
     #[arg(long, value_name = "N")]
     count: Option<u64>,
+    /// At a follower, print the votes that its upstreams pass on. An upstream can forge them.
+    #[arg(long)]
+    from_upstreams: bool,
     /// Print one JSON object for each vote, with its bytes in hex.
     #[arg(long)]
     json: bool,
@@ -52,9 +57,19 @@ pub struct ReadArgs {
 }
 
 pub async fn read(args: ReadArgs) -> Outcome {
-    let mut votes = args.node.open().await?.votes(Topic(args.topic)).await?;
+    let (client, topic) = (args.node.open().await?, Topic(args.topic));
+    if args.from_upstreams {
+        let mut votes = client.votes_from_upstreams(topic).await?;
+        let plain = |it: PassedVote| Vote { from: it.from, bytes: it.bytes, missed: it.missed };
+        return print(&args, async || votes.next().await.map(plain)).await;
+    }
+    let mut votes = client.votes(topic).await?;
+    print(&args, async || votes.next().await).await
+}
+
+async fn print(args: &ReadArgs, mut next: impl AsyncFnMut() -> Result<Vote, Status>) -> Outcome {
     for _ in 0..args.count.unwrap_or(u64::MAX) {
-        let Vote { from, bytes, missed } = votes.next().await?;
+        let Vote { from, bytes, missed } = next().await?;
         let line = match args.json {
             true => {
                 json!({ "sender": from, "data": hex::encode(bytes), "missed": missed }).to_string()
@@ -62,7 +77,8 @@ pub async fn read(args: ReadArgs) -> Outcome {
             false => format!("{from} {}", bytes.escape_ascii()),
         };
         if missed > 0 {
-            say!("{missed} votes of {from} were dropped, because they were read too slowly");
+            let whose = if args.from_upstreams { String::new() } else { format!(" of {from}") };
+            say!("{missed} votes{whose} were dropped, because they were read too slowly");
         }
         writeln!(io::stdout(), "{line}")?;
     }

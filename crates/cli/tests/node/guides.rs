@@ -79,6 +79,11 @@ async fn the_transport_guide_works() {
 }
 
 #[tokio::test]
+async fn the_guide_to_messages_works() {
+    follow(include_str!("../../../../docs/messages.md")).await;
+}
+
+#[tokio::test]
 async fn the_integration_guide_works() {
     follow(include_str!("../../../../docs/integration.md")).await;
 }

@@ -69,6 +69,8 @@ pub(crate) enum Command {
     /// Without a key, the vote is for every other member.
     SendVote(Option<PublicKey>, Topic, Bytes, Replier<()>),
     ReadVotes(Topic, Replier<Votes>),
+    /// The running slot, if any has started, and the cluster with all its lanes.
+    GetSchedule(Replier<(Option<Slot>, Arc<Cluster>)>),
     GetCluster(Replier<Arc<Cluster>>),
     /// The status comes without its leader slots, which the caller works out from the cluster.
     GetStatus(PublicKey, View, Replier<(Status, Arc<Cluster>)>),

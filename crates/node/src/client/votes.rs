@@ -3,7 +3,7 @@
 //! Each reader has a bounded queue for each sender. So a reader that falls behind loses the oldest votes of
 //! the senders that have sent the most, and no sender can push out another's.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use bytes::Bytes;
@@ -29,6 +29,42 @@ pub struct Vote {
     /// How many of that validator's votes were dropped just before this one, because the reader was too slow.
     /// Votes that never reached the node are not counted.
     pub missed: u64,
+}
+
+/// The counts of votes by topic.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct VoteStats {
+    /// The first 64 topics that this node's client has read or sent under. `None` has all others together.
+    pub topics: BTreeMap<Option<Topic>, VoteCounts>,
+}
+
+/// The counts of one topic's votes.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct VoteCounts {
+    /// The votes that were sent. One to all counts once.
+    pub sent: u64,
+    /// Those that this node refused to send.
+    pub refused: u64,
+    /// Those that it received.
+    pub received: u64,
+    /// Those of them that were dropped because a reader was slow, or because there was none.
+    pub unread: u64,
+}
+
+impl VoteStats {
+    /// Only the client `may_add` a row, or a peer could use them up.
+    fn row(&mut self, topic: Topic, may_add: bool) -> &mut VoteCounts {
+        let has_room = may_add && self.topics.len() < MAX_READERS;
+        let has_row = has_room || self.topics.contains_key(&Some(topic));
+        self.topics.entry(has_row.then_some(topic)).or_default()
+    }
+
+    pub(crate) fn note_sent(&mut self, topic: Topic, is_sent: bool) {
+        let row = self.row(topic, true);
+        *(if is_sent { &mut row.sent } else { &mut row.refused }) += 1;
+    }
 }
 
 /// One sender's votes that a reader has yet to take. It is never empty.
@@ -82,6 +118,7 @@ pub(crate) struct VoteReaders {
     readers: Vec<Reader>,
     /// How many votes were dropped because a reader was slow, or because their topic had none.
     pub(crate) unread: u64,
+    pub(crate) stats: VoteStats,
 }
 
 impl VoteReaders {
@@ -92,6 +129,7 @@ impl VoteReaders {
         }
         let ((senders, receiver), unread) = (mpsc::unbounded_channel(), BySender::default());
         self.readers.push(Reader { topic, senders, unread: unread.clone() });
+        self.stats.row(topic, true);
         Ok(Votes { senders: receiver, unread })
     }
 
@@ -99,6 +137,7 @@ impl VoteReaders {
     pub(crate) fn deliver(&mut self, vote: &ReceivedVote, members: usize) {
         self.readers.retain(|reader| !reader.senders.is_closed());
         let mut readers = self.readers.iter().filter(|it| it.topic == vote.topic).peekable();
+        let unread_before = self.unread;
         self.unread += u64::from(readers.peek().is_none());
         for reader in readers {
             let mut by_sender = reader.unread.lock();
@@ -112,6 +151,8 @@ impl VoteReaders {
                 let _ = reader.senders.send(vote.from);
             }
         }
+        let row = self.stats.row(vote.topic, false);
+        (row.received, row.unread) = (row.received + 1, row.unread + self.unread - unread_before);
     }
 }
 

@@ -95,6 +95,7 @@ impl<H: Host> Core<H> {
             }
             Command::SendVote(to, topic, bytes, reply) => {
                 let sent = self.protocol.send_vote(now, to, topic, bytes.clone());
+                self.vote_readers.stats.note_sent(topic, sent.is_ok());
                 if sent.is_ok() && to.is_none() {
                     let from = self.protocol.env.public_key;
                     self.host.note_vote(&ReceivedVote { from, topic, bytes });
@@ -102,6 +103,10 @@ impl<H: Host> Core<H> {
                 answer(reply, sent.map_err(Error::from))
             }
             Command::ReadVotes(topic, reply) => answer(reply, self.vote_readers.add(topic)),
+            Command::GetSchedule(reply) => {
+                let cluster = self.protocol.cluster().clone();
+                answer(reply, Ok((cluster.schedule().running_slot(now), cluster)));
+            }
             Command::GetCluster(reply) => answer(reply, Ok(self.protocol.cluster().clone())),
             Command::GetStatus(key, view, reply) => {
                 let address = self.host.address();

@@ -1,0 +1,154 @@
+//! Times each call for messages through the library, gRPC and the command, between two members on loopback.
+//!
+//! ```sh
+//! cargo build --release && cargo run --release -p kestrel-api --example message_calls -- target/release/kestrel
+//! ```
+//!
+//! Calls are made one after the other. The CPU time is that of both nodes and their clients, but not of the command.
+
+use std::net::UdpSocket;
+use std::path::Path;
+use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
+
+use kestrel_api::server::{Options, Server};
+use kestrel_api::{Address, Client, Target};
+use kestrel_messages::{MAX_MESSAGE_BYTES, Messenger};
+use kestrel_node::{
+    Bytes, Cluster, ClusterId, Config, Topic, Transport, Validator, ValidatorFile, block_on,
+    generate_key,
+};
+use rustix::time::{ClockId, clock_gettime};
+
+type Result<T> = std::result::Result<T, Box<dyn std::error::Error>>;
+
+/// The library listens to the first, and a gRPC client to the second.
+const TOPICS: [Topic; 2] = [Topic(1), Topic(2)];
+
+fn start_nodes() -> Result<[Transport; 2]> {
+    let keys = [generate_key(), generate_key()];
+    let sockets = [UdpSocket::bind("127.0.0.1:0")?, UdpSocket::bind("127.0.0.1:0")?];
+    let mut validators = Vec::new();
+    for (key, socket) in keys.iter().zip(sockets) {
+        let entry = Validator::new(key.public(), 1, socket.local_addr()?);
+        validators.push(Validator { link_mbit: 10_000, ..entry });
+    }
+    let mut file = ValidatorFile::new(ClusterId([9; 32]), 0, validators);
+    file.leaders = vec![keys[1].public()];
+    let cluster = Cluster::new(file)?;
+    let [first, second] =
+        keys.map(|key| Transport::start(Config::without_ledger(cluster.clone(), key)));
+    Ok([first?, second?])
+}
+
+fn on_own_thread(work: impl Future<Output = ()> + Send + 'static) -> Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    std::thread::spawn(move || runtime.block_on(work));
+    Ok(())
+}
+
+/// Serves `node` as `kestrel node` does.
+async fn serve(node: Transport, socket: &Path) -> Result<Target> {
+    let address = Address::Unix(socket.into());
+    let (target, (report, bound)) = (Target::new(&address), tokio::sync::oneshot::channel());
+    on_own_thread(async move {
+        let options = Options { listen: vec![address], ..Options::default() };
+        let server = Server::bind(&options).await.expect("the folder is this program's own");
+        let _ = report.send(());
+        server.serve(node).await
+    })?;
+    Ok(bound.await.map(|()| target)?)
+}
+
+/// Has both listeners answer each question with its own bytes.
+async fn echo(node: &Transport, target: Target) -> Result<()> {
+    let mut listener = Messenger::of(node)?.listen(TOPICS[0])?;
+    std::thread::spawn(move || {
+        while let Ok(message) = block_on(listener.next()) {
+            message.question.map(|it| it.answer(message.bytes));
+        }
+    });
+    let (report, listens) = tokio::sync::oneshot::channel();
+    on_own_thread(async move {
+        let client = Client::connect(&target).await.expect("it is served");
+        let mut listener = client.listen(TOPICS[1]).await.expect("the topic is free");
+        let _ = report.send(());
+        while let Ok(message) = listener.next().await {
+            if let Some(question) = message.question {
+                let _ = client.answer(question, message.bytes).await;
+            }
+        }
+    })?;
+    Ok(listens.await?)
+}
+
+async fn time(name: &str, len: usize, call: impl AsyncFn() -> Result<()>) -> Result<()> {
+    let cpu = || Duration::try_from(clock_gettime(ClockId::ProcessCPUTime));
+    call().await?;
+    let (began, cpu_before, mut times) = (Instant::now(), cpu()?, Vec::new());
+    while times.len() < 5 || began.elapsed() < Duration::from_secs(1) {
+        let began = Instant::now();
+        call().await?;
+        times.push(began.elapsed().as_secs_f64() * 1e3);
+    }
+    times.sort_by(f64::total_cmp);
+    let cpu = (cpu()? - cpu_before).as_secs_f64() * 1e3 / times.len() as f64;
+    let (median, p99) = (times[times.len() / 2], times[times.len() * 99 / 100]);
+    println!("{name:<24} {len:>9} bytes: p50 {median:>7.2}, p99 {p99:>7.2}, CPU {cpu:>7.2} ms");
+    Ok(())
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn main() -> Result<()> {
+    let (folder, [near, far]) = (tempfile::tempdir()?, start_nodes()?);
+    let target = serve(near.clone(), &folder.path().join("near")).await?;
+    echo(&far, serve(far.clone(), &folder.path().join("far")).await?).await?;
+    let (library, grpc, to) = (Messenger::of(&near)?, Client::connect(&target).await?, far.key());
+    let [own, remote] = TOPICS;
+    for len in [250, 1 << 20, MAX_MESSAGE_BYTES] {
+        let bytes = Bytes::from_iter(std::iter::repeat_with(|| fastrand::u8(..)).take(len));
+        let check = |answer: Bytes| assert!(answer == bytes, "the answer was changed");
+        time("send, library", len, async || Ok(library.send(to, own, bytes.clone()).await?))
+            .await?;
+        time("send, gRPC", len, async || Ok(grpc.send_message(to, remote, bytes.clone()).await?))
+            .await?;
+        time("ask, library", len, async || {
+            Ok(library.ask(to, own, bytes.clone()).await.map(check)?)
+        })
+        .await?;
+        time("ask, gRPC", len, async || {
+            Ok(grpc.ask(to, remote, bytes.clone()).await.map(check)?)
+        })
+        .await?;
+        time("to leaders, library", len, async || {
+            Ok(library.send_to_leaders(4, own, bytes.clone()).await?.remove(0).1?)
+        })
+        .await?;
+        time("to leaders, gRPC", len, async || {
+            Ok(grpc.send_to_leaders(4, remote, bytes.clone()).await?.remove(0).1?)
+        })
+        .await?;
+
+        let Some(kestrel) = std::env::args_os().nth(1) else { continue };
+        let file = folder.path().join("message");
+        std::fs::write(&file, &bytes)?;
+        for verb in ["send", "ask"] {
+            let run = async || {
+                let mut command = Command::new(&kestrel);
+                command.args([
+                    verb,
+                    "--api",
+                    &target.address,
+                    "--topic",
+                    "2",
+                    "--to",
+                    &to.to_string(),
+                ]);
+                let status = command.arg(&file).stdout(Stdio::null()).status()?;
+                status.success().then_some(()).ok_or("the command failed".into())
+            };
+            time(&format!("{verb}, command"), len, run).await?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,124 @@
+//! The connections that others have dialled: which handshakes are begun, and who may stay.
+//!
+//! A handshake is ranked by its source address, which a caller proves by returning a token. Only a few from the peers' own
+//! addresses are spared that round trip. One that finds no place is ignored, and its caller soon tries again.
+
+use std::collections::{HashMap, VecDeque};
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+
+use kestrel_node::PublicKey;
+use parking_lot::Mutex;
+use quinn::{Connection, Incoming};
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep_until, timeout};
+
+use crate::hub::Hub;
+use crate::limits::{
+    CONNECTIONS_PER_PEER, Class, HANDSHAKES, LEAST_HANDSHAKE, SILENCE, STREAMS, UNPROVEN_HANDSHAKES,
+};
+use crate::peers::{self, Peer};
+use crate::room::Pool;
+use crate::serve::serve;
+use crate::tls;
+use crate::wire::{ENDED, REFUSED, Stream};
+
+/// Each peer's connections, the oldest first.
+#[derive(Default)]
+pub struct Accepted(Mutex<HashMap<PublicKey, VecDeque<Connection>>>);
+
+impl Accepted {
+    fn add(&self, peer: PublicKey, connection: Connection) {
+        let mut by_peer = self.0.lock();
+        let open = by_peer.entry(peer).or_default();
+        if open.len() == CONNECTIONS_PER_PEER {
+            open.pop_front().inspect(|oldest| oldest.close(ENDED, b"replaced"));
+        }
+        open.push_back(connection);
+    }
+
+    fn remove(&self, peer: PublicKey, connection: &Connection) {
+        let mut by_peer = self.0.lock();
+        let open = by_peer.entry(peer).or_default();
+        open.retain(|it| it.stable_id() != connection.stable_id());
+        if open.is_empty() {
+            by_peer.remove(&peer);
+        }
+    }
+}
+
+/// Accepts connections until the endpoint is closed.
+pub async fn accept(hub: Arc<Hub>) {
+    let (proven, unproven) =
+        (HANDSHAKES.map(Pool::new), Arc::new(Semaphore::new(UNPROVEN_HANDSHAKES)));
+    while let Some(incoming) = hub.endpoint.accept().await {
+        let from = incoming.remote_address();
+        let (class, _) = hub.socket.look_up(from);
+        if incoming.remote_address_validated() {
+            match proven[class as usize].try_take_one(origin(from, class)) {
+                Some(place) => drop(tokio::spawn(admit(hub.clone(), incoming, place))),
+                None => {
+                    hub.stats.count(|it| it.handshakes_put_off += 1);
+                    incoming.ignore();
+                }
+            }
+        } else if class != Class::Stranger
+            && let Ok(place) = unproven.clone().try_acquire_owned()
+        {
+            tokio::spawn(admit(hub.clone(), incoming, place));
+        } else if let Err(refused) = incoming.retry() {
+            refused.into_incoming().ignore();
+        }
+    }
+}
+
+/// What counts as one caller. A stranger has every port of its host, and with IPv6 a whole network.
+fn origin(from: SocketAddr, class: Class) -> SocketAddr {
+    match from.ip().to_canonical() {
+        _ if class != Class::Stranger => from,
+        IpAddr::V6(ip) => (IpAddr::V6((ip.to_bits() >> 64 << 64).into()), 0).into(),
+        ip => (ip, 0).into(),
+    }
+}
+
+/// Holds `place` until the caller is known, and then serves it for as long as it is the same peer.
+async fn admit(hub: Arc<Hub>, incoming: Incoming, place: impl Send + 'static) {
+    let rested_at = Instant::now() + LEAST_HANDSHAKE;
+    let introduce = async {
+        let connection = incoming.await.ok()?;
+        let caller = tls::caller(&connection);
+        let identify =
+            move |it: &_| caller.and_then(|(claim, key)| peers::identify(it, claim, key));
+        let Some(peer) = peers::find(&hub.rosters, identify).await else {
+            hub.stats.count(|it| it.strangers_refused += 1);
+            connection.close(REFUSED, b"not a peer");
+            return None;
+        };
+        Some((connection, peer, identify))
+    };
+    let introduced = timeout(SILENCE, introduce).await;
+    tokio::spawn(async move {
+        sleep_until(rested_at).await;
+        drop(place);
+    });
+    let Ok(Some((connection, peer, identify))) = introduced else { return };
+    hub.accepted.add(peer.name, connection.clone());
+    let outdated =
+        peers::until(hub.rosters.clone(), |it| (identify(it) != Some(peer)).then_some(()));
+    let serving = async {
+        tokio::select! {
+            biased;
+            _ = outdated => connection.close(ENDED, b"no longer that peer"),
+            () = serve_streams(&hub, &connection, peer) => {}
+        }
+    };
+    hub.socket.ranking(connection.remote_address(), peer.class, serving).await;
+    hub.accepted.remove(peer.name, &connection);
+}
+
+async fn serve_streams(hub: &Arc<Hub>, connection: &Connection, peer: Peer) {
+    connection.set_max_concurrent_bi_streams(STREAMS[peer.class as usize].into());
+    while let Ok(ends) = connection.accept_bi().await {
+        tokio::spawn(serve(hub.clone(), peer, Stream::new(connection.clone(), ends)));
+    }
+}

@@ -1,0 +1,124 @@
+//! The caller's end of a message or a question.
+//!
+//! A call is made again only if it is certain that its body was not kept. So a message is delivered at most once.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use kestrel_node::{PublicKey, Topic};
+use quinn::{Connection, ConnectionError, TransportErrorCode};
+use tokio::sync::oneshot;
+
+use crate::error::Error;
+use crate::hub::Hub;
+use crate::peers::{self, Peer, Route};
+use crate::wire::{Broken, Kind, REFUSED, Signal, Stream};
+use crate::{dial, tls};
+
+/// How many connections a call may try, since a peer may have restarted, moved or changed its key.
+const ATTEMPTS: usize = 3;
+
+/// Where the outcome goes. It is closed if the caller has given up.
+pub type Caller = oneshot::Sender<Result<Bytes, Error>>;
+
+pub struct Call {
+    pub kind: Kind,
+    pub to: PublicKey,
+    pub topic: Topic,
+    pub bytes: Bytes,
+}
+
+/// Why one attempt failed.
+enum Failure {
+    /// The connection has ended before the body could be kept.
+    Unsent(ConnectionError),
+    Final(Error),
+}
+
+impl Call {
+    /// Returns the answer, which for a message is empty.
+    pub async fn make(&self, hub: &Arc<Hub>, caller: &mut Caller) -> Result<Bytes, Error> {
+        let to = self.to;
+        let wrong_key = TransportErrorCode::crypto(tls::WRONG_KEY.into());
+        for _ in 0..ATTEMPTS {
+            let route = peers::find(&hub.rosters, |it| peers::routes(it, to).next()).await;
+            match self.attempt(hub, route.ok_or(Error::UnknownPeer(to))?, caller).await {
+                Ok(answer) => return Ok(answer),
+                Err(Failure::Final(error)) => return Err(error),
+                Err(Failure::Unsent(ConnectionError::TimedOut)) => break,
+                Err(Failure::Unsent(ConnectionError::TransportError(it)))
+                    if it.code == wrong_key =>
+                {
+                    return Err(Error::WrongKey(to));
+                }
+                Err(Failure::Unsent(why)) if is_refusal(&why) => return Err(Error::Refused(to)),
+                Err(Failure::Unsent(_)) => {}
+            }
+        }
+        Err(Error::Unreachable(to))
+    }
+
+    async fn attempt(
+        &self,
+        hub: &Arc<Hub>,
+        route: Route,
+        caller: &mut Caller,
+    ) -> Result<Bytes, Failure> {
+        let open = async {
+            let (connection, in_use) = dial::connection(hub, route).await?;
+            let turn = hub.open_calls.take((route.transport_key, self.topic), 1).await;
+            let ends = connection.open_bi().await?;
+            Ok((Stream::new(connection, ends), (in_use, turn)))
+        };
+        let (mut stream, _held) = tokio::select! {
+            biased;
+            () = caller.closed() => return Err(Failure::Final(Error::Stopped)),
+            opened = open => opened.map_err(Failure::Unsent)?,
+        };
+        let peer = Peer { name: self.to, class: route.class };
+        match self.exchange(hub, &mut stream, peer, caller).await {
+            Ok(outcome) => outcome.map_err(Failure::Final),
+            Err(Broken) => Err(self.failure(&stream.connection, stream.may_have_arrived)),
+        }
+    }
+
+    async fn exchange(
+        &self,
+        hub: &Hub,
+        stream: &mut Stream,
+        peer: Peer,
+        caller: &mut Caller,
+    ) -> Result<Result<Bytes, Error>, Broken> {
+        match stream.write_body((self.kind, self.topic), &self.bytes, caller.closed()).await? {
+            Signal::NobodyListening => return Ok(Err(Error::NobodyListening(self.to, self.topic))),
+            Signal::Taken if self.kind == Kind::Message => return Ok(Ok(Bytes::new())),
+            Signal::Taken => {}
+            _ => return Err(Broken),
+        }
+        let signal = tokio::select! {
+            signal = stream.read_signal() => signal?,
+            () = caller.closed() => return Err(Broken),
+        };
+        match signal {
+            Signal::Answered => {}
+            Signal::Unanswered => return Ok(Err(Error::Unanswered(self.to))),
+            Signal::NobodyListening => return Ok(Err(Error::NobodyListening(self.to, self.topic))),
+            _ => return Err(Broken),
+        }
+        let len = stream.read_head().await?.len;
+        let (answer, _) = stream.read_body(&hub.socket, (&hub.room_for_answers, peer), len).await?;
+        let _ = stream.signal(Signal::Taken).await;
+        Ok(Ok(answer))
+    }
+
+    fn failure(&self, connection: &Connection, may_have_arrived: bool) -> Failure {
+        match connection.close_reason() {
+            Some(why) if !may_have_arrived || is_refusal(&why) => Failure::Unsent(why),
+            _ => Failure::Final(Error::Interrupted(self.to)),
+        }
+    }
+}
+
+fn is_refusal(why: &ConnectionError) -> bool {
+    matches!(why, ConnectionError::ApplicationClosed(it) if it.error_code == REFUSED)
+}

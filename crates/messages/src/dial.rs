@@ -1,0 +1,112 @@
+//! The connections that this node has dialled. One is made for the first call that needs it, and closed once it has
+//! long been idle or its [`Route`] no longer holds.
+//!
+//! Only the dialler opens streams. So two peers that call each other need not agree on a connection, and an idle one
+//! can be closed without cutting off a call.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use quinn::{ClientConfig, Connection, ConnectionError};
+use tokio::sync::watch;
+use tokio::time::sleep_until;
+
+use crate::hub::Hub;
+use crate::peers::{self, Route};
+use crate::tls;
+use crate::wire::ENDED;
+
+/// A connection is closed once no call has begun on it for this long, and none is open.
+const IDLE: Duration = Duration::from_secs(60);
+
+type Outcome = Option<Result<Connection, ConnectionError>>;
+
+/// Keeps a connection from counting as idle.
+pub type InUse = watch::Receiver<Outcome>;
+
+struct Entry {
+    outcome: watch::Sender<Outcome>,
+    used_at: Instant,
+}
+
+/// There is at most one entry for each of the roster's routes.
+#[derive(Default)]
+pub struct Dialled(Mutex<HashMap<Route, Entry>>);
+
+pub async fn connection(
+    hub: &Arc<Hub>,
+    route: Route,
+) -> Result<(Connection, InUse), ConnectionError> {
+    loop {
+        let (mut in_use, is_old) = subscribe(hub, route);
+        let outcome = in_use.wait_for(Option::is_some).await.ok().and_then(|it| it.clone());
+        let connection = outcome.ok_or(ConnectionError::LocallyClosed)??;
+        if !is_old || connection.close_reason().is_none() {
+            return Ok((connection, in_use));
+        }
+        // Its entry is about to go.
+        tokio::task::yield_now().await;
+    }
+}
+
+/// Also returns whether the connection had been made before this call.
+fn subscribe(hub: &Arc<Hub>, route: Route) -> (InUse, bool) {
+    let (mut dialled, used_at) = (hub.dialled.0.lock(), Instant::now());
+    let entry = dialled.entry(route).or_insert_with(|| {
+        let outcome = watch::Sender::new(None);
+        tokio::spawn(keep(hub.clone(), route, outcome.clone()));
+        Entry { outcome, used_at }
+    });
+    entry.used_at = used_at;
+    (entry.outcome.subscribe(), entry.outcome.borrow().is_some())
+}
+
+/// Runs for as long as the entry of `route` exists.
+async fn keep(hub: Arc<Hub>, route: Route, outcome: watch::Sender<Outcome>) {
+    let is_outdated =
+        |it: &_| peers::routes(it, route.claim.to).all(|it| it != route).then_some(());
+    let outdated = peers::until(hub.rosters.clone(), is_outdated);
+    let live = async {
+        let made = connect(&hub, route).await;
+        outcome.send_replace(Some(made.clone()));
+        let Ok(connection) = made else { return };
+        tokio::select! {
+            _ = connection.closed() => {}
+            () = idle(&hub, route) => {}
+        }
+    };
+    tokio::select! {
+        () = live => {}
+        _ = outdated => {}
+    }
+    hub.dialled.0.lock().remove(&route);
+    // Closing a connection that has ended would replace the reason, which its calls have yet to read.
+    if let Some(Ok(connection)) = &*outcome.borrow()
+        && connection.close_reason().is_none()
+    {
+        connection.close(ENDED, b"");
+    }
+}
+
+async fn connect(hub: &Hub, route: Route) -> Result<Connection, ConnectionError> {
+    let roster = hub.rosters.borrow().clone();
+    let mut config = ClientConfig::new(tls::client(&roster, route.transport_key));
+    config.transport_config(hub.dialling.clone());
+    drop(roster);
+    // This fails if the node is stopping, or if the address is one to which nobody can send.
+    let connecting = hub.endpoint.connect_with(config, route.address, &route.claim.to_name());
+    connecting.or(Err(ConnectionError::TimedOut))?.await
+}
+
+async fn idle(hub: &Hub, route: Route) {
+    let idle_at = || {
+        let dialled = hub.dialled.0.lock();
+        let Entry { outcome, used_at } = &dialled[&route];
+        (if outcome.receiver_count() > 0 { Instant::now() } else { *used_at }) + IDLE
+    };
+    while let Some(due) = Some(idle_at()).filter(|&it| it > Instant::now()) {
+        sleep_until(due.into()).await;
+    }
+}

@@ -1,0 +1,79 @@
+//! Messages between a follower and its upstreams, and votes on their way down to it.
+
+use kestrel_messages::{Error, PassedVote};
+use kestrel_node::{FeedPolicy, Topic, generate_key};
+
+use crate::relay::{Path, Relay};
+use crate::rig::{Host, Rig, TOPIC, free_address, heard, random, run, until};
+
+const OPEN: FeedPolicy = FeedPolicy { keys: Vec::new(), anyone_up_to: 8 };
+
+pub fn start_upstream(rig: &Rig, index: usize) -> Host {
+    let mut config = rig.with_ledger(&rig.keys[index]);
+    config.feed = OPEN;
+    Host::start(config)
+}
+
+/// Starts a follower at `bind`, and waits until the node at `upstream` feeds it.
+pub async fn follow(rig: &Rig, bind: std::net::SocketAddr, upstream: std::net::SocketAddr) -> Host {
+    let mut config = rig.with_ledger(&generate_key());
+    (config.bind, config.feed) = (Some(bind), OPEN);
+    config.upstreams = vec![upstream.to_string().parse().unwrap()];
+    let follower = Host::start(config);
+    until(async || follower.node.status().await.unwrap().feed.fed_by.is_some()).await;
+    follower
+}
+
+#[test]
+fn a_follower_whose_address_is_translated_and_its_upstream_call_each_other_and_nobody_else() {
+    let rig = Rig::new(2);
+    let (upstream, other, hidden) = (start_upstream(&rig, 0), rig.start(1), free_address());
+    let nat = Relay::start([upstream.node.address(), hidden], Path::default(), |_| {});
+    run(async {
+        let follower = follow(&rig, hidden, nat.addresses[0]).await;
+        let (mut above, mut below) = (upstream.listen(TOPIC)?, follower.listen(TOPIC)?);
+        upstream.send(follower.key(), TOPIC, "certificate").await?;
+        assert_eq!(heard(&mut below).await?, (upstream.key(), true, "certificate".into()));
+        follower.send(upstream.key(), TOPIC, "transaction").await?;
+        assert_eq!(heard(&mut above).await?, (follower.key(), false, "transaction".into()));
+        upstream.echo(Topic(8));
+        let state = random(5_000_000);
+        assert!(follower.ask(upstream.key(), Topic(8), state.clone()).await? == state);
+
+        let (to, from) = (other.key(), follower.key());
+        assert_eq!(follower.send(to, TOPIC, "").await, Err(Error::UnknownPeer(to)));
+        assert_eq!(other.send(from, TOPIC, "").await, Err(Error::UnknownPeer(from)));
+
+        upstream.node.ledger().unwrap().set_feed_policy(FeedPolicy::default()).await.unwrap();
+        let to = upstream.key();
+        until(async || follower.send(to, TOPIC, "").await.is_err_and(|it| !it.may_be_delivered()))
+            .await;
+        assert_eq!(upstream.send(from, TOPIC, "").await, Err(Error::UnknownPeer(from)));
+        Ok(())
+    });
+}
+
+#[test]
+fn the_votes_of_a_topic_that_is_asked_for_go_down_a_chain_of_followers() {
+    let rig = Rig::new(2);
+    let (upstream, other) = (start_upstream(&rig, 0), rig.start(1));
+    run(async {
+        let middle = follow(&rig, free_address(), upstream.node.address()).await;
+        let last = follow(&rig, free_address(), middle.node.address()).await;
+        let mut votes = last.votes_from_upstreams(TOPIC)?;
+        for voter in [&upstream, &other] {
+            let vote = until(async || {
+                voter.node.send_vote_to_all(Topic(1), "another topic").await.unwrap();
+                voter.node.send_vote_to_all(TOPIC, "yes").await.unwrap();
+                false
+            });
+            let read = until(async || {
+                let PassedVote { from, via, bytes, .. } = votes.next().await.unwrap();
+                assert_eq!((via, bytes), (Some(middle.key()), "yes".into()));
+                from == voter.key()
+            });
+            tokio::select! { () = read => {}, () = vote => {} }
+        }
+        Ok(())
+    });
+}

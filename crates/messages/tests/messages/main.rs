@@ -1,0 +1,8 @@
+//! Messages between real nodes in one process, over loopback.
+
+mod calls;
+mod followers;
+mod members;
+mod relay;
+mod rig;
+mod waiting;

@@ -1,0 +1,70 @@
+//! A path between two nodes on loopback, with loss, delay and a bottleneck. Each node knows the other by the relay's address.
+
+use std::net::{SocketAddr, UdpSocket};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, mpsc};
+use std::thread;
+use std::time::{Duration, Instant};
+
+/// What each direction does.
+#[derive(Clone, Copy, Default)]
+pub struct Path {
+    pub loss: f64,
+    pub delay: Duration,
+    /// The bottleneck's speed, or 0 for none, and its longest queue.
+    pub mbit: f64,
+    pub queue: Duration,
+}
+
+/// It stops when it is dropped.
+pub struct Relay {
+    /// Where each node is to be listed.
+    pub addresses: [SocketAddr; 2],
+    is_stopped: Arc<AtomicBool>,
+}
+
+impl Relay {
+    /// Joins the nodes that are bound to `nodes`. It shows `watch` every datagram.
+    pub fn start(
+        nodes: [SocketAddr; 2],
+        path: Path,
+        watch: impl Fn(&[u8]) + Clone + Send + 'static,
+    ) -> Self {
+        let sockets = [(); 2].map(|()| Arc::new(UdpSocket::bind("127.0.0.1:0").unwrap()));
+        let is_stopped = Arc::new(AtomicBool::new(false));
+        for to in 0..2 {
+            let (entry, exit) = (sockets[to].clone(), sockets[1 - to].clone());
+            let (is_stopped, watch) = (is_stopped.clone(), watch.clone());
+            let (under_way, arriving) = mpsc::channel::<(Instant, Vec<u8>)>();
+            socket2::SockRef::from(&entry).set_recv_buffer_size(4 << 20).unwrap();
+            entry.set_read_timeout(Some(Duration::from_millis(100))).unwrap();
+            thread::spawn(move || {
+                let (mut buffer, mut free_at) = ([0; 2048], Instant::now());
+                while !is_stopped.load(Relaxed) {
+                    let Ok(len) = entry.recv(&mut buffer) else { continue };
+                    watch(&buffer[..len]);
+                    let now = Instant::now();
+                    if fastrand::f64() >= path.loss && free_at <= now + path.queue {
+                        let micros =
+                            if path.mbit > 0.0 { (len + 28) as f64 * 8.0 / path.mbit } else { 0.0 };
+                        free_at = free_at.max(now) + Duration::from_secs_f64(micros / 1e6);
+                        let _ = under_way.send((free_at + path.delay, buffer[..len].to_vec()));
+                    }
+                }
+            });
+            thread::spawn(move || {
+                for (due, datagram) in arriving {
+                    thread::sleep(due.saturating_duration_since(Instant::now()));
+                    let _ = exit.send_to(&datagram, nodes[to]);
+                }
+            });
+        }
+        Self { addresses: sockets.map(|it| it.local_addr().unwrap()), is_stopped }
+    }
+}
+
+impl Drop for Relay {
+    fn drop(&mut self) {
+        self.is_stopped.store(true, Relaxed);
+    }
+}

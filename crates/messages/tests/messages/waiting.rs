@@ -1,0 +1,112 @@
+//! A slow listener makes its senders wait, bounds what they can make it hold, and holds up nobody else.
+
+use std::collections::BTreeSet;
+
+use futures_util::future::try_join_all;
+use kestrel_messages::{Error, Messenger};
+use kestrel_node::{Bytes, PublicKey, Topic};
+use tokio::task::JoinHandle;
+
+use crate::followers::{follow, start_upstream};
+use crate::rig::{Host, Rig, TOPIC, free_address, random, run, until};
+
+const OTHER: Topic = Topic(8);
+
+/// Sends `count` messages of `len` bytes at once, each of which begins with its number.
+fn flood(from: &Messenger, to: PublicKey, count: u32, len: usize) -> JoinHandle<Result<(), Error>> {
+    let from = from.clone();
+    let numbered = move |it: u32| Bytes::from([&it.to_le_bytes()[..], &vec![0; len - 4]].concat());
+    tokio::spawn(async move {
+        try_join_all((0..count).map(|it| from.send(to, TOPIC, numbered(it)))).await.map(drop)
+    })
+}
+
+fn unread(host: &Host) -> u64 {
+    host.stats().topics[&Some(TOPIC)].unread
+}
+
+#[test]
+fn a_stalled_topic_holds_only_its_share_blocks_no_other_and_loses_nothing() {
+    for (count, len, share) in [(3000, 1024, 512), (40, 1 << 20, 32)] {
+        let [a, b, c] = Rig::new(3).start_all();
+        run(async {
+            let mut stalled = b.listen(TOPIC)?;
+            b.echo(OTHER);
+            let sending = flood(&a, b.key(), count, len);
+            until(async || unread(&b) >= share).await;
+            for bytes in [10, 5_000_000].map(random) {
+                assert!(a.ask(b.key(), OTHER, bytes.clone()).await? == bytes);
+            }
+            assert!(unread(&b) == share && !sending.is_finished());
+            c.send(b.key(), TOPIC, vec![0xff; len]).await?;
+
+            let mut numbers = BTreeSet::new();
+            for _ in 0..=count {
+                let bytes = stalled.next().await?.bytes;
+                assert!(bytes.len() == len && numbers.insert(bytes.slice(..4)));
+            }
+            sending.await.unwrap()
+        });
+    }
+}
+
+#[test]
+fn calls_that_are_given_up_while_they_wait_leave_the_connection_and_its_other_calls_alone() {
+    let [a, b] = Rig::new(2).start_all();
+    run(async {
+        let (mut stalled, mut other) = (b.listen(TOPIC)?, b.listen(OTHER)?);
+        let meanwhile = async {
+            let question = other.next().await?.question.unwrap();
+            let sending = flood(&a, b.key(), 40, 1 << 20);
+            until(async || unread(&b) == 32).await;
+            sending.abort();
+            until(async || a.stats().topics[&Some(TOPIC)].sending == 0).await;
+            for _ in 0..32 {
+                stalled.next().await?;
+            }
+            a.send(b.key(), TOPIC, "last").await?;
+            assert_eq!(stalled.next().await?.bytes, "last");
+            question.answer("still open")
+        };
+        assert_eq!(tokio::try_join!(a.ask(b.key(), OTHER, ""), meanwhile)?.0, "still open");
+        Ok(())
+    });
+}
+
+#[test]
+fn followers_that_have_filled_a_topic_keep_no_validator_out_or_waiting() {
+    let rig = Rig::new(2);
+    let (upstream, validator) = (start_upstream(&rig, 0), rig.start(1));
+    run(async {
+        let (mut listener, mut followers) = (upstream.listen(TOPIC)?, Vec::new());
+        for _ in 0..5 {
+            let follower = follow(&rig, free_address(), upstream.node.address()).await;
+            followers.push((flood(&follower, upstream.key(), 3, 8 << 20), follower));
+        }
+        until(async || unread(&upstream) >= 8).await;
+        validator.send(upstream.key(), TOPIC, random(8 << 20)).await?;
+        assert_eq!(unread(&upstream), 9);
+        assert_eq!(listener.next().await?.from, validator.key());
+        Ok(())
+    });
+}
+
+#[test]
+fn a_peer_has_only_so_many_questions_open_and_the_rest_wait() {
+    let [a, b] = Rig::new(2).start_all();
+    run(async {
+        let mut listener = b.listen(TOPIC)?;
+        b.echo(OTHER);
+        let answer = async {
+            until(async || unread(&b) >= 16).await;
+            a.ask(b.key(), OTHER, "").await?;
+            assert_eq!(unread(&b), 16);
+            for _ in 0..100 {
+                listener.next().await?.question.unwrap().answer("")?;
+            }
+            Ok(())
+        };
+        tokio::try_join!(try_join_all((0..100).map(|_| a.ask(b.key(), TOPIC, ""))), answer)
+            .map(drop)
+    });
+}
