@@ -137,6 +137,10 @@ advisories:
 fuzz *args:
     fuzz/run "$@"
 
+# Check the rules of bookings with Spin, in about five minutes. Needs spin and cc. A pattern picks cases.
+model-bookings *pattern:
+    nice tests/models/booking/check.sh "$@"
+
 # Break the node on purpose, and check that the tests notice: `just breakages [NAME...]`.
 breakages *args:
     tests/breakages/run "$@"

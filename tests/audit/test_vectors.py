@@ -97,6 +97,7 @@ def test_messages_match():
     header, signed = shred.header, bytes(shred.header) + shred.signature
     settings, epoch = RULES.settings_digest(), wire.u64(0) + RULES.epoch_digest()
     entry = struct.pack("<QIBB", 7, 0, 0, 13) + b"10.0.0.1:9000"
+    books = struct.pack("<QIBB", 7, 0, 2, 13) + b"10.0.0.1:9000"
 
     def part(number, *counts):
         return wire.u64(2, 9) + CHALLENGE + struct.pack("<IIIBB", number, 2, 2**32 - 1, *counts)
@@ -128,11 +129,14 @@ def test_messages_match():
         "path_probe_of_40_bytes": (wire.PATH_PROBE, NONCE, wire.u64(7) + bytes(5)),
         "path_echo_of_40_bytes": (wire.PATH_ECHO, NONCE, wire.u64(7) + bytes(5)),
         "vote_of_topic_7": (wire.VOTE, NONCE, wire.u64(9) + (7).to_bytes(4, "little") + b"yes"),
+        "book_slots_3_and_5_in_term_2": (60, NONCE, wire.u64(2) + CHALLENGE + wire.u64(3, 5)),
+        "booked_the_first_and_refused_the_second": (61, NONCE, CHALLENGE + wire.u64(1, 2)),
         "trace_after_2_hops": (26, NONCE, CHALLENGE + b"\2"),
         "ask_decided": (22, NONCE),
         "decided_700_ms_ago": (23, NONCE, b"\2" + PARENT[1] + wire.u64(700, 2, 9) + CHALLENGE),
         "ask_epoch_parts_32_and_34": (24, NONCE, wire.u64(2) + struct.pack("<II", 32, 5)),
         "epoch_part_with_a_validator": (25, NONCE, part(0, 1, 0) + b"\5" * 32 + entry),
+        "epoch_part_with_a_validator_that_books": (25, NONCE, part(0, 1, 0) + b"\5" * 32 + books),
         "epoch_part_with_a_leader": (25, NONCE, part(1, 0, 1) + b"\5" * 32),
         "status_done_with_slots_1_and_2_and_short_of_sets_3_and_5_of_slot_3": (30, 8, status),
     }

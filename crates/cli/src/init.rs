@@ -193,7 +193,14 @@ impl Args {
             let (api, metrics) = (self.address(node), self.address(self.count() + node));
             let (folder, validator) =
                 (self.folder(node), keys.signing.as_ref().unwrap_or(&keys.own));
-            let ledger = if self.no_ledger { "ledger = false" } else { r#"data_dir = "data""# };
+            let ledger = match self.no_ledger {
+                // Under consensus a keeper needs a file (B5), and a transport makes no directory unasked.
+                true if self.book_slots && self.consensus_slots => {
+                    "ledger = false\nterms_dir = \"terms\""
+                }
+                true => "ledger = false",
+                false => r#"data_dir = "data""#,
+            };
             write_node(
                 &folder,
                 keys,

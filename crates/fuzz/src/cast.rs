@@ -97,7 +97,6 @@ pub fn epoch(path: Path, slots: RangeInclusive<Slot>, stakes: [u64; STAKES.len()
     let (first_slot, last_slot) = slots.into_inner();
     let validators = KEYS.iter().zip(stakes).zip(1000..).map(|((key, stake), port)| Validator {
         link_mbit: 100,
-        books_slots: false,
         ..Validator::new(key.public(), stake, ([127, 0, 0, 1], port).into())
     });
     let turns = (path.lanes().first_place(first_slot).0..).take(LEADERS.len());

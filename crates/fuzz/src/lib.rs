@@ -4,6 +4,7 @@
 //! stable compiler. `fuzz/run` hands them to libFuzzer, and `docs/testing.md` says what that has
 //! found.
 
+mod bookings;
 mod cast;
 mod files;
 mod folder;
@@ -19,6 +20,7 @@ use std::fmt::Debug;
 
 use arbitrary::{Arbitrary, Unstructured};
 
+pub use bookings::{bookings, bookings_counters};
 pub use cast::Path;
 pub use files::{config, scenario};
 pub use following::{following, following_counters};

@@ -17,7 +17,7 @@ mod no_kept_input_breaks {
     use super::replay;
 
     replay!(datagram, message, proof, config, scenario, store, protocol, stripes, following);
-    replay!(stored, migration);
+    replay!(stored, migration, bookings);
 }
 
 // Bug 320.
@@ -45,7 +45,9 @@ mod the_corpus_still_reaches {
     use std::mem::discriminant;
 
     use kestrel_fuzz::Path;
-    use kestrel_protocol::{Body, Cluster, Counter, Message, Packet, RelayMap, ValidatorFile};
+    use kestrel_protocol::{
+        Body, Cluster, Counter, Message, Packet, RelayMap, ScheduleKind, ValidatorFile,
+    };
 
     use super::inputs;
 
@@ -59,7 +61,7 @@ mod the_corpus_still_reaches {
     #[test]
     fn every_kind_of_message_and_a_relay_map_that_unpacks() {
         let messages = Vec::from_iter(inputs("message").flat_map(|input| Message::parse(&input)));
-        assert_eq!(HashSet::<_>::from_iter(messages.iter().map(discriminant)).len(), 10);
+        assert_eq!(HashSet::<_>::from_iter(messages.iter().map(discriminant)).len(), 13);
         assert!(messages.iter().any(|it| matches!(it, Message::Alive(_, _, Some(_)))));
         assert!(messages.iter().any(|message| match message {
             Message::RelayMap(part) => RelayMap::from_parts([part], 7).is_some(),
@@ -88,6 +90,20 @@ mod the_corpus_still_reaches {
             Counter::LapShreds,
         ] {
             assert!(runs.iter().any(|run| run[counter] > 0), "no input reaches {counter:?}");
+        }
+    }
+
+    #[test]
+    fn bookings_that_are_kept_granted_and_refused_on_both_schedules() {
+        for schedule in [ScheduleKind::Clock, ScheduleKind::Consensus] {
+            let runs = Vec::from_iter(
+                inputs("bookings").map(|it| kestrel_fuzz::bookings_counters(schedule, &it)),
+            );
+            for counter in
+                [Counter::BookingsKept, Counter::SignatureRequests, Counter::BlocksNotBooked]
+            {
+                assert!(runs.iter().any(|run| run[counter] > 0), "{schedule:?}, {counter:?}");
+            }
         }
     }
 

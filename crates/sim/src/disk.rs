@@ -6,7 +6,9 @@
 
 use std::collections::VecDeque;
 
-use kestrel_protocol::{Answer, Dropped, Query, Write, WriteFailed};
+use kestrel_protocol::{
+    Answer, Dropped, KeeperResult, KeeperTask, KeptLine, Query, Write, WriteFailed,
+};
 use kestrel_scenario::rng::Rng;
 use kestrel_shred::{Lanes, SignedHeader};
 use kestrel_testkit::ModelStore;
@@ -21,6 +23,9 @@ pub(crate) struct SimDisk {
     /// Each queued write, with its start and end times. A write takes effect only at its end.
     writes: VecDeque<(Nanos, Nanos, Write)>,
     answers: VecDeque<(Nanos, Answer)>,
+    /// The keeper's file, and the task on it that is under way, with its end time.
+    kept: Vec<KeptLine>,
+    keeper_task: Option<(Nanos, KeeperTask)>,
 }
 
 fn transfer(bytes: usize) -> Nanos {
@@ -30,7 +35,14 @@ fn transfer(bytes: usize) -> Nanos {
 impl SimDisk {
     pub fn new(lanes: Lanes) -> Self {
         let store = ModelStore::with_lanes(lanes);
-        Self { store, full: 0, writes: VecDeque::new(), answers: VecDeque::new() }
+        Self {
+            store,
+            full: 0,
+            writes: VecDeque::new(),
+            answers: VecDeque::new(),
+            kept: Vec::new(),
+            keeper_task: None,
+        }
     }
 
     /// Queues a write behind those that are waiting.
@@ -73,10 +85,26 @@ impl SimDisk {
         self.answers.pop_front_if(|(end, _)| *end <= now).map(|(_, answer)| answer)
     }
 
-    /// When the next write or answer is ready.
+    /// Begins a task on the keeper's file, which takes one sync.
+    pub fn keep(&mut self, now: Nanos, task: KeeperTask) {
+        self.keeper_task = Some((now + rates::SYNC, task));
+    }
+
+    /// Its result, if it has ended by `now`.
+    pub fn poll_kept(&mut self, now: Nanos) -> Option<KeeperResult> {
+        match self.keeper_task.take_if(|(end, _)| *end <= now)?.1 {
+            task if self.full > 0 && task != KeeperTask::Read => {
+                Some(Err("the disk is full".into()))
+            }
+            task => Some(task.run_on(&mut self.kept)),
+        }
+    }
+
+    /// When the next write, answer or task is ready.
     pub fn next_deadline(&self) -> Option<Nanos> {
         let write = self.writes.front().map(|&(_, end, _)| end);
-        write.into_iter().chain(self.answers.front().map(|&(end, _)| end)).min()
+        let task = self.keeper_task.as_ref().map(|&(end, _)| end);
+        write.into_iter().chain(self.answers.front().map(|&(end, _)| end)).chain(task).min()
     }
 
     /// Handles the process being killed. A random prefix of its queued writes reaches the disk.
@@ -86,6 +114,7 @@ impl SimDisk {
             _ = self.apply(write);
         }
         self.answers.clear();
+        self.keeper_task = None;
     }
 
     fn apply(&mut self, write: &Write) -> Result<(), WriteFailed> {

@@ -12,7 +12,7 @@
 //! | [`keeper`] | books the other validators' slots |
 //! | [`file`] | makes that durable, if slots follow consensus |
 //!
-//! Bookings count true slots, since a key has at most one lane in each. `models/booking` checks the rules.
+//! Bookings count true slots, since a key has at most one lane in each. `tests/models/booking` checks the rules.
 
 pub(crate) mod booker;
 pub mod file;
@@ -28,7 +28,7 @@ use kestrel_link::time::ms;
 const NOTICE: Duration = ms(1000);
 
 /// On the clock, a keeper books only slots that start within this long (B4). The rest allows for a leader's fast clock.
-const HORIZON: Duration = ms(3000);
+pub const HORIZON: Duration = ms(3000);
 const _: () = assert!(2 * NOTICE.as_millis() < HORIZON.as_millis());
 
 /// The most slots that a keeper holds for one key (B3).

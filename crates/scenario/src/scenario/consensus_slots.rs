@@ -16,6 +16,8 @@ pub struct ConsensusSlots {
     pub open_spread_ms: f64,
     /// Whether the epochs list their leaders. Otherwise a node learns each as it opens the slot.
     pub leaders_known: bool,
+    /// If this is not 0, a leader's engine tells its node to expect each of its slots so many slots ahead.
+    pub expect_ahead: usize,
     /// How many slots in a row each listed leader has; 0 means one.
     pub slots_per_leader: u64,
     /// Whether the slots are numbered `height << 16`, as by an engine that leaves room for rounds.
@@ -31,6 +33,7 @@ impl ConsensusSlots {
     pub(super) fn check_ranges(&self, slots: u64) -> Result<(), String> {
         within("consensus.open_spread_ms", self.open_spread_ms, 0.0..=60_000.0)?;
         within("consensus.halt_s", self.halt_s, 0.0..=86_400.0)?;
+        within("consensus.expect_ahead", self.expect_ahead, 0..=64)?;
         if self.sparse && self.leaders_known {
             return Err("`consensus.sparse` rules out `leaders_known`: a list has no gaps".into());
         }

@@ -56,7 +56,7 @@ impl Script {
             stake: if follows(node) { 0 } else { epoch.stakes[node] },
             address: address_of(node),
             link_mbit: self.world.nodes[node].declared_link_mbit,
-            books_slots: false,
+            books_slots: validators.book_slots,
         };
         epoch.members().map(entry).collect()
     }

@@ -61,6 +61,7 @@ pub fn draw_under_consensus(seed: u64) -> Option<Scenario> {
     let rng = &mut rng::stream(seed, "explore consensus", 0);
     let mut scenario = (rng.u8(..3) == 0).then(|| draw(seed))?;
     let mut consensus = ConsensusSlots {
+        expect_ahead: 0,
         slots_per_leader: 1,
         open_spread_ms: one_of(rng, &[0.0, 30.0, 300.0, 1500.0]),
         leaders_known: rng.u8(..3) == 0,

@@ -1,6 +1,7 @@
 //! The real protocol in the simulator, judged by the checker.
 
 mod attackers;
+mod bookings;
 mod congestion;
 mod delays;
 mod fast_paths;

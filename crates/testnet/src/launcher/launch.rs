@@ -78,12 +78,13 @@ fn launch_alone(script: &Arc<Script>, options: &Options) -> Result<Cluster, Clus
     // A node spends most of its start-up on computing a pair key for every other node.
     let work = (Duration::from_millis(50) + Duration::from_micros(120) * nodes) * nodes;
     let mut allowed = Duration::from_millis(400) + work / cores() as u32;
+    let warm_up = WARM_UP + script.scenario.validators.time_to_book();
     for _ in 0..START_ATTEMPTS {
-        let genesis = unix_now() + allowed + Duration::from_micros(WARM_UP as u64);
+        let genesis = unix_now() + allowed + Duration::from_micros(warm_up as u64);
         let genesis = genesis.as_millis() as u64;
         let mut cluster = Cluster::prepare(script, options, &Addresses::local(), genesis)?;
         cluster.start()?;
-        let late = cluster.run.clock.now() + WARM_UP;
+        let late = cluster.run.clock.now() + warm_up;
         if late <= 0 {
             return Ok(cluster);
         }

@@ -256,3 +256,16 @@ fn a_request_that_no_block_waits_for_is_repeated_ever_more_rarely() {
     net.open(5);
     assert_eq!(net.attempt(0, 5), Ok(()));
 }
+
+#[test]
+fn a_leader_signs_within_a_second_and_a_half_of_the_end_of_a_long_partition() {
+    for cut_off_s in [10, 100, 1000] {
+        let mut net = started(on_clock([1; 4]));
+        net.nodes[0].linked = false;
+        net.run(1000 * cut_off_s);
+        net.nodes[0].linked = true;
+        let slot = net.cluster.clock().next_after(net.now + ms(1100)).0;
+        net.run_to_slot(slot);
+        assert_eq!(net.attempt(0, slot), Ok(()), "{cut_off_s}");
+    }
+}

@@ -3,6 +3,7 @@
 mod booker;
 mod copies;
 mod keeper;
+mod takeovers;
 
 use kestrel_link::cluster::ValidatorFile;
 use kestrel_link::cluster::epoch::{EpochSpec, Validator};
