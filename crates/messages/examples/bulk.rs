@@ -58,6 +58,7 @@ struct Args {
     /// The link that each member declares.
     #[arg(long, default_value_t = 1000)]
     link_mbit: u32,
+    /// Blocks are timed only among two members, since they would be routed through those that are down.
     #[arg(long, default_value_t = 100_000)]
     block_bytes: usize,
     #[arg(long, value_enum, default_value_t = Controller::Yielding)]
@@ -178,7 +179,9 @@ async fn main() {
     });
     let (votes, blocks) = (Delays::default(), Delays::default());
     tokio::spawn(time_votes(nodes.clone(), votes.clone()));
-    tokio::spawn(time_blocks(nodes.clone(), args.block_bytes, blocks.clone()));
+    if args.members == 2 {
+        tokio::spawn(time_blocks(nodes.clone(), args.block_bytes, blocks.clone()));
+    }
     sleep(Duration::from_secs(2)).await;
     let (_, _, cpu) = (votes.take(), blocks.take(), cpu_time());
     sleep(Duration::from_secs(args.quiet_s)).await;

@@ -5,21 +5,23 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures_util::FutureExt;
 use kestrel_node::{PublicKey, Topic};
 use quinn::{Connection, ConnectionError, TransportErrorCode};
-use tokio::sync::oneshot;
+use tokio::sync::watch;
+use tokio::time::sleep;
 
 use crate::error::Error;
 use crate::hub::Hub;
 use crate::peers::{self, Peer, Route};
-use crate::wire::{Broken, Kind, REFUSED, Signal, Stream};
+use crate::wire::{Broken, Kind, REFUSED, Signal, Stream, patience};
 use crate::{dial, tls};
 
 /// How many connections a call may try, since a peer may have restarted, moved or changed its key.
 const ATTEMPTS: usize = 3;
 
-/// Where the outcome goes. It is closed if the caller has given up.
-pub type Caller = oneshot::Sender<Result<Bytes, Error>>;
+/// It is closed once the caller has given up.
+pub type Caller = watch::Sender<()>;
 
 pub struct Call {
     pub kind: Kind,
@@ -37,19 +39,25 @@ enum Failure {
 
 impl Call {
     /// Returns the answer, which for a message is empty.
-    pub async fn make(&self, hub: &Arc<Hub>, caller: &mut Caller) -> Result<Bytes, Error> {
+    pub async fn make(&self, hub: &Arc<Hub>, caller: &Caller) -> Result<Bytes, Error> {
         let to = self.to;
         let wrong_key = TransportErrorCode::crypto(tls::WRONG_KEY.into());
+        // A validator and its spare may both be upstreams under one key, and only one of them shows it.
+        let mut wrong = Vec::new();
         for _ in 0..ATTEMPTS {
-            let route = peers::find(&hub.rosters, |it| peers::routes(it, to).next()).await;
-            match self.attempt(hub, route.ok_or(Error::UnknownPeer(to))?, caller).await {
+            let next = |it: &_| peers::routes(it, to).find(|it| !wrong.contains(it));
+            let route = match wrong.is_empty() {
+                true => peers::find(&hub.rosters, next).await.ok_or(Error::UnknownPeer(to))?,
+                false => next(&hub.rosters.borrow()).ok_or(Error::WrongKey(to))?,
+            };
+            match self.attempt(hub, route, caller).await {
                 Ok(answer) => return Ok(answer),
                 Err(Failure::Final(error)) => return Err(error),
                 Err(Failure::Unsent(ConnectionError::TimedOut)) => break,
                 Err(Failure::Unsent(ConnectionError::TransportError(it)))
                     if it.code == wrong_key =>
                 {
-                    return Err(Error::WrongKey(to));
+                    wrong.push(route);
                 }
                 Err(Failure::Unsent(why)) if is_refusal(&why) => return Err(Error::Refused(to)),
                 Err(Failure::Unsent(_)) => {}
@@ -62,7 +70,7 @@ impl Call {
         &self,
         hub: &Arc<Hub>,
         route: Route,
-        caller: &mut Caller,
+        caller: &Caller,
     ) -> Result<Bytes, Failure> {
         let open = async {
             let (connection, in_use) = dial::connection(hub, route).await?;
@@ -76,10 +84,17 @@ impl Call {
             opened = open => opened.map_err(Failure::Unsent)?,
         };
         let peer = Peer { name: self.to, class: route.class };
-        match self.exchange(hub, &mut stream, peer, caller).await {
-            Ok(outcome) => outcome.map_err(Failure::Final),
-            Err(Broken) => Err(self.failure(&stream.connection, stream.may_have_arrived)),
-        }
+        // An exchange can be given up only at some points, at which a hostile peer need not let it arrive.
+        let outstayed = caller.closed().then(|()| sleep(patience(self.bytes.len())));
+        let exchanged = tokio::select! {
+            exchanged = self.exchange(hub, &mut stream, peer, caller) => exchanged,
+            () = outstayed => Err(Broken),
+        };
+        let outcome = exchanged.map_err(|Broken| {
+            stream.abandon();
+            self.failure(&stream.connection, stream.may_have_arrived)
+        });
+        outcome?.map_err(Failure::Final)
     }
 
     async fn exchange(
@@ -87,7 +102,7 @@ impl Call {
         hub: &Hub,
         stream: &mut Stream,
         peer: Peer,
-        caller: &mut Caller,
+        caller: &Caller,
     ) -> Result<Result<Bytes, Error>, Broken> {
         match stream.write_body((self.kind, self.topic), &self.bytes, caller.closed()).await? {
             Signal::NobodyListening => return Ok(Err(Error::NobodyListening(self.to, self.topic))),

@@ -90,8 +90,11 @@ pub const STREAMS: [u32; 2] = [8 * CALLS_PER_TOPIC as u32, 4 * CALLS_PER_TOPIC a
 pub const SHORT_ROOM: [Bound; 2] = [bound(512 * KIB, 64 * MIB), bound(256 * KIB, 16 * MIB)];
 pub const LONG_ROOM: [Bound; 2] = [bound(32 * MIB, 256 * MIB), bound(16 * MIB, 64 * MIB)];
 
-/// By [`Class`]: the questions of one topic that await an answer, or whose long answer has yet to be delivered.
+/// By [`Class`]: the questions of one topic that await an answer, or whose answer has yet to be delivered.
 pub const QUESTIONS: [Bound; 2] = [bound(16, 1024), bound(4, 64)];
+
+/// An answer this short frees its question's place at once, since the number of streams bounds those well enough.
+pub const TINY_ANSWER_BYTES: usize = 2 * KIB;
 
 /// The votes that may wait for one follower's topic, or for one reader.
 pub const QUEUED_VOTES: usize = 4096;

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use futures_util::future::join_all;
 use kestrel_node::{PublicKey, Topic, Transport};
-use tokio::sync::oneshot;
+use tokio::sync::watch;
 
 use crate::call::Call;
 use crate::congestion;
@@ -122,12 +122,12 @@ impl Messenger {
     }
 
     async fn call(&self, call: Call) -> Result<Bytes, Error> {
-        let (hub, (mut caller, outcome)) = (self.hub.clone(), oneshot::channel());
-        self.hub.runtime.spawn(async move {
+        let (hub, (caller, _waiting)) = (self.hub.clone(), watch::channel(()));
+        let outcome = self.hub.runtime.spawn(async move {
             hub.stats.count_topic(call.topic, |it| it.sending += 1);
             let outcome = async {
                 check_length(&call.bytes)?;
-                call.make(&hub, &mut caller).await
+                call.make(&hub, &caller).await
             };
             let outcome = outcome.await;
             hub.stats.count_topic(call.topic, |it| {
@@ -142,7 +142,7 @@ impl Messenger {
                     Err(error) => *it.failed.entry(error.reason()).or_default() += 1,
                 }
             });
-            let _ = caller.send(outcome);
+            outcome
         });
         outcome.await.unwrap_or(Err(Error::Stopped))
     }

@@ -5,9 +5,9 @@
 
 use std::net::{Ipv4Addr, SocketAddr};
 
-use kestrel_node::PublicKey;
 use kestrel_node::protocol::ValidatorIndex;
 use kestrel_node::quic::Roster;
+use kestrel_node::{PublicKey, SecretKey};
 use tokio::sync::watch;
 
 use crate::limits::{Class, ROSTER_LAG};
@@ -77,7 +77,7 @@ pub fn routes(roster: &Roster, to: PublicKey) -> impl Iterator<Item = Route> {
 pub fn identify(roster: &Roster, claim: Claim, transport_key: PublicKey) -> Option<Peer> {
     let own = [roster.keys.key, roster.keys.transport_key.public()];
     let listed = heard(roster, &claim.from).map(|it| *roster.cluster.transport_key(it));
-    if !own.contains(&claim.to) {
+    if !own.contains(&claim.to) && spare_key(roster, claim).is_none() {
         None
     } else if listed == Some(transport_key) {
         Some(Peer { name: claim.from, class: Class::Member })
@@ -85,6 +85,11 @@ pub fn identify(roster: &Roster, claim: Claim, transport_key: PublicKey) -> Opti
         let is_peer = transport_key == own[1] || is_neighbour(roster, transport_key);
         is_peer.then_some(Peer { name: transport_key, class: Class::Guest })
     }
+}
+
+/// This node's spare key, if that is what a caller wants.
+pub fn spare_key(roster: &Roster, claim: Claim) -> Option<&SecretKey> {
+    roster.spare_key.as_ref().filter(|it| it.public() == claim.to)
 }
 
 pub fn is_neighbour(roster: &Roster, transport_key: PublicKey) -> bool {

@@ -8,17 +8,23 @@ use tokio::time::timeout;
 
 use crate::hub::Hub;
 use crate::inbox::{Message, Question};
-use crate::limits::{Class, SHORT_BYTES};
+use crate::limits::{Class, TINY_ANSWER_BYTES};
 use crate::peers::Peer;
 use crate::votes;
 use crate::wire::{Broken, Head, Kind, Signal, Stream, patience};
 
 /// Serves one stream that `peer` has opened.
-pub async fn serve(hub: Arc<Hub>, peer: Peer, mut stream: Stream) -> Result<(), Broken> {
+pub async fn serve(hub: Arc<Hub>, peer: Peer, mut stream: Stream) {
+    if serve_head(&hub, peer, &mut stream).await.is_err() {
+        stream.abandon();
+    }
+}
+
+async fn serve_head(hub: &Arc<Hub>, peer: Peer, stream: &mut Stream) -> Result<(), Broken> {
     let head = stream.read_head().await?;
     match head.kind {
-        Kind::Message | Kind::Question => receive(&hub, peer, &mut stream, head).await,
-        Kind::Votes => votes::pass_on(&hub, &mut stream, head.topic).await,
+        Kind::Message | Kind::Question => receive(hub, peer, stream, head).await,
+        Kind::Votes => votes::pass_on(hub, stream, head.topic).await,
         Kind::Answer => Err(Broken),
     }
 }
@@ -53,8 +59,8 @@ async fn receive(hub: &Hub, peer: Peer, stream: &mut Stream, head: Head) -> Resu
         return stream.signal(Signal::Unanswered).await;
     };
     hub.stats.count_topic(topic, |it| it.sent_bytes += answer.len() as u64);
-    // A peer that leaves its long answers unread is given no more of them to hold up.
-    let _turn = (answer.len() > SHORT_BYTES).then_some(turn);
+    // A peer that leaves its answers unread is given no more of them to hold up.
+    let _turn = (answer.len() > TINY_ANSWER_BYTES).then_some(turn);
     stream.signal(Signal::Answered).await?;
     let sending = stream.write_body((Kind::Answer, topic), &answer, pending());
     timeout(patience(answer.len()), sending).await?.map(drop)

@@ -22,7 +22,7 @@ use rustls::{
 };
 use tokio::sync::watch;
 
-use crate::peers::Claim;
+use crate::peers::{Claim, spare_key};
 
 /// What comes before an Ed25519 key in its DER form (RFC 8410).
 const KEY_PREFIX: [u8; 12] = [0x30, 0x2a, 0x30, 0x05, 0x06, 0x03, 0x2b, 0x65, 0x70, 0x03, 0x21, 0];
@@ -108,7 +108,7 @@ impl Signer for OwnKey {
     }
 }
 
-/// Shows the key under which the node runs, which changes when a spare takes over.
+/// Shows the key under which the node runs, which changes when a spare takes over, unless the caller wants its spare key.
 struct CurrentKey(watch::Receiver<Roster>);
 
 impl fmt::Debug for CurrentKey {
@@ -118,9 +118,9 @@ impl fmt::Debug for CurrentKey {
 }
 
 impl ResolvesServerCert for CurrentKey {
-    fn resolve(&self, _: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
-        let key = self.0.borrow().keys.transport_key.clone();
-        Some(shown(&key))
+    fn resolve(&self, hello: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        let (claim, roster) = (Claim::from_name(hello.server_name()?)?, self.0.borrow().clone());
+        Some(shown(spare_key(&roster, claim).unwrap_or(&roster.keys.transport_key)))
     }
 
     fn only_raw_public_keys(&self) -> bool {

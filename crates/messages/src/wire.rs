@@ -1,4 +1,4 @@
-//! One call on one QUIC stream, as section 10 of `docs/protocol.md` has it.
+//! One call on one QUIC stream, as `docs/protocol.md` has it.
 //!
 //! ```text
 //!   short, with room     long, with room      either, without room
@@ -89,7 +89,7 @@ impl Stream {
     }
 
     pub async fn signal(&mut self, signal: Signal) -> Result<(), Broken> {
-        Ok(self.send.write_all(&[signal as u8]).await?)
+        Ok(timeout(SHORT_PATIENCE, self.send.write_all(&[signal as u8])).await??)
     }
 
     pub async fn read_signal(&mut self) -> Result<Signal, Broken> {
@@ -211,6 +211,11 @@ impl Stream {
             Ok(())
         };
         timeout(patience(len), read).await?
+    }
+
+    /// Lets go of whatever has yet to be sent or acknowledged. A stream that is merely dropped goes on sending that.
+    pub fn abandon(&mut self) {
+        let _ = self.send.reset(ENDED);
     }
 
     /// Waits for `work`, unless the other end stops reading first.

@@ -12,7 +12,7 @@ use std::sync::{Arc, Mutex, OnceLock, RwLock};
 use std::time::Duration;
 
 use kestrel_protocol::{Cluster, Counter, Neighbour, NodeKeys, ReceivedVote, Time, WIRE_VERSION};
-use kestrel_shred::{PublicKey, Slot};
+use kestrel_shred::{PublicKey, SecretKey, Slot};
 use tokio::sync::watch;
 
 use crate::layers::Layers;
@@ -54,6 +54,8 @@ pub struct Roster {
     pub now: Time,
     /// The keys under which the node runs.
     pub keys: NodeKeys,
+    /// A spare's own key, by which its followers go on knowing it once it has taken over.
+    pub spare_key: Option<SecretKey>,
     /// The validators, with the addresses and transport keys that are in force.
     pub cluster: Arc<Cluster>,
     /// Its followers and upstreams.
@@ -61,9 +63,15 @@ pub struct Roster {
 }
 
 impl Roster {
-    fn of(layers: &Layers, now: Time) -> Self {
+    fn of(layers: &Layers, spare_key: Option<SecretKey>, now: Time) -> Self {
         let neighbours = layers.full().map(|it| it.neighbours()).unwrap_or_default().into();
-        Self { now, keys: layers.keys().clone(), cluster: layers.cluster().clone(), neighbours }
+        Self {
+            now,
+            keys: layers.keys().clone(),
+            spare_key,
+            cluster: layers.cluster().clone(),
+            neighbours,
+        }
     }
 
     /// It changes whenever a validator's address or transport key may have.
@@ -156,8 +164,13 @@ pub(crate) struct Lender {
 }
 
 impl Lender {
-    pub(crate) fn new(socket: Arc<Socket>, layers: &Layers, now: Time) -> Self {
-        let first = Roster::of(layers, now);
+    pub(crate) fn new(
+        socket: Arc<Socket>,
+        layers: &Layers,
+        spare_key: Option<SecretKey>,
+        now: Time,
+    ) -> Self {
+        let first = Roster::of(layers, spare_key, now);
         let (edition, roster) = (first.edition(), watch::Sender::new(first));
         let port = Port {
             socket: Some(socket).into(),
@@ -188,7 +201,8 @@ impl Lender {
         let has_changed = std::mem::replace(&mut self.edition, edition) != edition;
         if has_changed || now >= self.compared_at + NEIGHBOURS_PERIOD {
             self.compared_at = now;
-            let (new, old) = (Roster::of(layers, now), self.roster.borrow().clone());
+            let old = self.roster.borrow().clone();
+            let new = Roster::of(layers, old.spare_key, now);
             if has_changed || new.neighbours != old.neighbours || now >= old.now + ROSTER_PERIOD {
                 self.roster.send_replace(new);
             }

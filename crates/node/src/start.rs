@@ -130,7 +130,7 @@ fn launch(
         Backing::Memory(_) => None,
     };
     let outbox = Outbox::new(socket.clone(), config.max_send_threads);
-    let quic = Lender::new(socket.clone(), &layers, clock.now());
+    let quic = Lender::new(socket.clone(), &layers, config.spare_key.clone(), clock.now());
     let dock = quic.dock.clone();
     let readers = Readers::new(socket, config.flood_filter_threads);
     readers.share_port_with(dock.clone());

@@ -5,4 +5,5 @@ mod followers;
 mod members;
 mod relay;
 mod rig;
+mod strangers;
 mod waiting;
