@@ -1,5 +1,7 @@
 # A hot spare
 
+The records of terms and the fences that this page describes have since been [replaced by bookings](failover.md).
+
 ## The problem
 
 Operators keep a second host for a validator. The guides forbade that, and a trial showed why: when the address floated to a copy of the

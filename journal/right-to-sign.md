@@ -1,5 +1,7 @@
 # The right to sign
 
+The records of terms and the fences that this page describes have since been [replaced by bookings](failover.md).
+
 ## The problem
 
 An honest validator could be made to sign a slot twice, on real processes: by a wipe (700), a slow clock (701), a copied or restored signer

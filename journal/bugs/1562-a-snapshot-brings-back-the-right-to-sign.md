@@ -1,10 +1,9 @@
-# Bug 1562: a snapshot brings back the right to sign (open)
+# Bug 1562: a snapshot brings back the right to sign
 
 - **Found by** a review of [the limits of keys](../../docs/known-issues.md#keys), where it was admitted but had no line among the known issues. The review ran nothing.
 - **How it shows:** A signer or a replaced host that [goes back to a snapshot](../../docs/known-issues.md#keys), or a first host whose whole machine is restored from before any takeover, can have a slot signed twice.
 - **Cause:** Every local record goes back together, and nothing on the machine shows that.
-- **Fix:** None is possible on the machine itself. See below.
-- **Test:** `tests/bugs/keys/snapshot_brings_back_the_right_to_sign.py` (`just bugs -k 1562`), which is expected to fail. It puts a signer's ext4 image back. `--host` does that to a replaced host, and `--backup` restores a first host by `cp -a`. Each has a slot signed twice.
+- **Under terms and fences:** None is possible on the machine itself. See below.
 
 ## Why no rule on the machine can fix it
 
@@ -19,3 +18,9 @@ Only a witness off the machine can tell the runs apart:
 - The node could tell its signer what it has seen. But the signer's promise holds whatever the node says, and a node that has a true floor signs nothing twice anyway.
 - A quorum of members could keep each term. That needs a new message, no validator would sign after a restart without the quorum, and a ledger's only validator has none.
 - A counter in hardware would do, but the product requires none. A `Signer` of your own can use one.
+
+## How it ended
+
+[Bookings took the place of terms](../failover.md), and the keepers are that witness off the machine. For a validator that does not book, and so for a lone one, the argument above makes this a limit.
+
+**Test:** `just bugs -k 1562`, with a validator that books, in all three variants.

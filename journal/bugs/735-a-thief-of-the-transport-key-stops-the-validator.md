@@ -9,3 +9,5 @@
   - To have the signing key certify each host and term would end both harms. But signers sign only headers, and an `Answer` has no room for a signature.
     So it needs a new wire format, and a change to every signer.
 - **Test:** `a_holder_of_only_the_transport_key_does_not_stop_the_validator` is expected to fail.
+
+A validator that books no longer stops for a twin, but a thief can still name a later term, for which it stands by. Once an epoch has replaced the key, a spare needs a plain `take-over`, perhaps twice, and a first host `--force`.

@@ -376,7 +376,6 @@ impl proto::SignRequest {
             number: header.number.into(),
             set_id: name_bytes(header.id().0),
             message: request.message().to_vec().into(),
-            ..Self::default()
         }
     }
 }

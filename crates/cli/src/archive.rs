@@ -50,7 +50,6 @@ pub fn run(command: Command) -> Outcome {
 
 fn adopt(config: &Path) -> anyhow::Result<ArchiveId> {
     let config = NodeFile::read(config)?.node()?;
-    kestrel_node::mark_if_copied(config.folder()?);
     let history = config.history.as_ref().context("the config has no [history] table")?;
     let archive = &history.archive;
     let mut recovery = Recovery::open(Arc::new(OsDisk), config.folder()?)?;

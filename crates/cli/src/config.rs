@@ -235,7 +235,7 @@ impl NodeFile {
         };
         let spare_key = self.spare_key_file.as_deref().map(read_key_file);
         config.spare_key = spare_key.transpose().context("spare_key_file")?;
-        (config.terms_dir, config.former_terms_dirs) = (self.terms_dir(), self.former_terms_dirs());
+        config.terms_dir = self.terms_dir();
         (config.bind, config.public_ip) = (self.bind, self.public_ip);
         config.public_address = self.public_address;
         (config.upstreams, config.feed) = (self.upstreams.clone(), self.feed.clone());
@@ -268,15 +268,6 @@ impl NodeFile {
             self.spare_key_file.as_ref().unwrap_or(&self.key_file).with_added_extension("terms");
         // A transport makes no directory unasked.
         self.terms_dir.clone().or(Some(dir).filter(|it| self.data_dir.is_some() || may_exist(it)))
-    }
-
-    /// Those beside the node's files, since the usual one is named for a transport key, which may be replaced.
-    fn former_terms_dirs(&self) -> Vec<PathBuf> {
-        let files = self.signing_key_file.iter().chain(&self.data_dir);
-        let files = files.chain([&self.key_file, &self.validator_file]);
-        let beside = files.flat_map(|it| std::fs::read_dir(it.with_file_name("."))).flatten();
-        let paths = beside.flatten().map(|it| it.path());
-        paths.filter(|it| it.extension().is_some_and(|it| it == "terms")).collect()
     }
 
     /// Reads the token and the TLS identity, and refuses an API that would expose the node.

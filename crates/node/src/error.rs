@@ -41,8 +41,9 @@ pub enum StartError {
     #[error("the spare key is a validator's key; give the spare one of its own (`kestrel keygen`)")]
     SpareKeyInUse,
     #[error(
-        "this host's record of terms says that another host has taken over, and without a ledger it cannot \
-         stand by; if every other host is off for good, remove KEY_FILE.terms (Config::terms_dir)"
+        "an earlier release's record of terms says that another host has taken over, and without a ledger it cannot \
+         stand by; if every other host is off for good, remove the files named CLUSTER-KEY from KEY_FILE.terms \
+         (Config::terms_dir), and from every other such directory beside it"
     )]
     HandedOver,
     #[error(

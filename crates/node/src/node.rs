@@ -119,9 +119,6 @@ impl Node {
     }
 
     fn open_recovery(config: &Config) -> Result<Recovery, StartError> {
-        if config.disk.is_none() {
-            crate::mark_if_copied(config.folder()?);
-        }
         let mut recovery = Recovery::open(config.disk(), config.folder()?)?;
         crate::open::check_cluster(config, recovery.cluster())?;
         crate::open::check_lanes(config, recovery.lanes())?;

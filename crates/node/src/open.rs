@@ -3,8 +3,7 @@
 use std::sync::Arc;
 
 use kestrel_protocol::{
-    BadCluster, EpochSpec, FeedPolicy, Identity, Instructions, Protocol, Term, Time, TreeCompute,
-    Uncached, WallOffset,
+    BadCluster, EpochSpec, FeedPolicy, Identity, Protocol, Time, TreeCompute, Uncached, WallOffset,
 };
 use kestrel_shred::{BlockRef, ClusterId, Lanes, PublicKey, Slot};
 use kestrel_store::{Reader, Store};
@@ -14,7 +13,7 @@ use crate::client::numbering::blocks_of;
 use crate::config::{Config, Start, StartCut};
 use crate::error::{Error, StartError};
 use crate::files::sync_file_system;
-use crate::takeover::{HostKeys, Tenure, Trace, mark_if_copied};
+use crate::takeover::{HostKeys, Tenure};
 
 /// A node that has no socket or threads yet.
 pub(crate) struct Opened {
@@ -41,8 +40,6 @@ pub(crate) fn open(
             cause: cause.into(),
         })?;
     }
-    // Opening the folder writes to it.
-    let is_original = config.disk.is_some() || !mark_if_copied(data_dir);
     let (mut store, recovered) = Store::open_on(config.disk(), data_dir, config.cluster.id())?;
     check_folder(config, &store.reader())?;
     store.set_cache_bytes(config.cache_bytes);
@@ -61,7 +58,11 @@ pub(crate) fn open(
     if host.spare_key().is_some() {
         protocol.be_spare_of(host.validator.clone());
     }
-    let tenure = resume_tenure(config, host, &mut protocol, (&stored, is_original), now);
+    let tenure = Tenure::open(config, host, &stored);
+    if tenure.term().is_none() {
+        protocol.ignore_stored_term();
+    }
+    protocol.change_keys(now, tenure.keys());
 
     store.keep_reserve(protocol.cluster().largest_block_bytes());
     protocol.declare_link(config.link_mbit);
@@ -83,41 +84,6 @@ pub(crate) fn open(
             .map_err(StartError::Start)?;
     }
     Ok(Opened { store, protocol, tenure })
-}
-
-/// Opens the host's record of terms, and brings the protocol and the folder up to it.
-fn resume_tenure(
-    config: &Config,
-    host: HostKeys,
-    protocol: &mut Protocol,
-    (stored, is_original): (&Instructions, bool),
-    now: Time,
-) -> Tenure {
-    let validator = host.validator.key;
-    let mut logged =
-        Trace { term: stored.term, needs_record: stored.term_has_record, notes: stored.term_notes };
-    if stored.term_of.is_some_and(|it| it != validator) {
-        logged = Trace::default();
-        protocol.ignore_stored_term();
-    }
-    // The host may have handed over since a copy was made. A term that names its validator has a record or a signer.
-    let needs_record =
-        logged.needs_record || (logged.term.is_some() && stored.term_of.is_none() && !is_original);
-    let tenure = Tenure::open(config, host, Trace { needs_record, ..logged }, now);
-    protocol.change_keys(now, tenure.keys());
-
-    let (term, term_of) = match logged.term.filter(|&it| tenure.knows(it)) {
-        // A term that names no validator gets none, since this start may have the wrong key.
-        Some(term) => (Some(term), stored.term_of),
-        // A new process needs a floor anyway, and a new data folder is how one that is too high is removed.
-        None => (tenure.term().map(|it| Term { floor: Slot(0), ..it }), Some(validator)),
-    };
-    let known =
-        Trace { term, needs_record: needs_record || tenure.is_saved(), notes: tenure.notes() };
-    if known != logged {
-        protocol.record_term(known.term, known.needs_record, term_of, known.notes);
-    }
-    tenure
 }
 
 /// Fails if [`open`] would refuse the config's folder. It changes nothing, and the node may be running.

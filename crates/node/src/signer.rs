@@ -3,20 +3,17 @@
 //! The signing key signs set headers and nothing else, so only publishing ever waits for a signer.
 
 use std::collections::BTreeMap;
-use std::pin::Pin;
 use std::sync::{Arc, Weak};
 use std::{fmt, io, thread};
 
 use crossbeam_channel::{Receiver, Sender};
-use kestrel_protocol::{SignerFault, Term};
+use kestrel_protocol::SignerFault;
 use kestrel_shred::{PublicKey, SecretKey, SignRequest, Signature, Slot, VerifiedHeader};
 
-use crate::client::command::LedgerCommand;
 use crate::client::mailbox::Mailer;
 use crate::config::Config;
 use crate::layers::Layers;
-use crate::reply::Reply;
-use crate::takeover::{Tenure, TermCommand, Warrant};
+use crate::takeover::Tenure;
 
 /// The most requests that may wait for the signer's thread. The largest block makes 257 with the
 /// default coding rule.
@@ -62,33 +59,7 @@ pub trait Signer: Send + Sync {
     fn sign_at_once(&self, _request: &SignRequest) -> Option<VerifiedHeader> {
         None
     }
-
-    /// Fences the validator's other hosts for a [takeover](crate::Node::take_over). A signer that the hosts do not
-    /// share keeps the default, and a takeover then needs a handover.
-    ///
-    /// Refuse unless the `claim` has a higher number than the latest term, or is that term. Before you answer, make it
-    /// durable that only the claim's holder is signed for. Answer with the claim, its floor raised above every slot
-    /// that has been signed. Refuse too if the old host may have another signer than this one.
-    fn begin_term(&self, _claim: Term) -> Option<Fencing> {
-        None
-    }
-
-    /// Like [`Self::begin_term`], when the old host has handed over or is off, so that it does not matter whose signer it had.
-    fn adopt_term(&self, claim: Term) -> Option<Fencing> {
-        self.begin_term(claim)
-    }
-
-    /// Tells that this node has handed over, and so begun `term`. Its holder may have another signer, which this one
-    /// cannot fence. The call must not block.
-    fn note_handover(&self, _term: Term) {}
-
-    /// Takes a function to call with the latest term, now and whenever another begins. That is how a node learns that
-    /// it has been fenced, and stands by.
-    fn report_terms(&self, _report: Box<dyn Fn(Term) + Send + Sync>) {}
 }
-
-/// The coming answer to [`Signer::begin_term`]: the term, or why it was refused.
-pub type Fencing = Pin<Box<dyn Future<Output = Result<Term, String>> + Send>>;
 
 impl Signer for SecretKey {
     fn public_key(&self) -> PublicKey {
@@ -170,8 +141,6 @@ pub(crate) struct Signing {
     pub(crate) tenure: Tenure,
     /// Why nothing more is signed in this term.
     pub(crate) stopped_by: Option<SignerFault>,
-    /// It can be upgraded if the signer reports terms.
-    term_reports: Weak<Mailer>,
     signer: Arc<dyn Signer>,
     queue: Sender<PendingSignature>,
     report: Report,
@@ -184,34 +153,12 @@ impl Signing {
     pub(crate) fn new(config: &Config, tenure: Tenure, mailer: Mailer) -> (Self, SignerQueue) {
         let signer = config.signer();
         let report = Arc::new(mailer.for_signer());
-        let mailer = Arc::new(mailer);
-        let term_reports = Arc::downgrade(&mailer);
-        if config.folder().is_ok() {
-            signer.report_terms(Box::new(move |term| {
-                let (warrant, reply) = (Warrant::Report, Reply::new().0);
-                let enter = TermCommand::Enter { term, warrant, gives_floor: false, reply };
-                mailer.send_now(LedgerCommand::Term(enter).into())
-            }));
-        }
         let (queue, requests) = crossbeam_channel::unbounded();
         let other_end = SignerQueue { signer: signer.clone(), requests };
         (
-            Self {
-                tenure,
-                stopped_by: None,
-                term_reports,
-                signer,
-                queue,
-                report,
-                blocks: BTreeMap::new(),
-            },
+            Self { tenure, stopped_by: None, signer, queue, report, blocks: BTreeMap::new() },
             other_end,
         )
-    }
-
-    /// Whether another host can take over through the signer, and so without this one's knowledge.
-    pub(crate) fn can_be_fenced(&self) -> bool {
-        self.term_reports.strong_count() > 0
     }
 
     /// Has nothing signed for as long as the node's port `is_taken`.

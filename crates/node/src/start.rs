@@ -90,7 +90,7 @@ fn without_ledger(mut config: Config) -> Result<Transport, StartError> {
     kestrel_shred::warm_up();
     let (key, mut clock) = (config.validator_key(), Clock::new(config.clock_offset.take()));
     let now = clock.now();
-    let tenure = Tenure::open(&config, HostKeys::new(&config, key), Default::default(), now);
+    let tenure = Tenure::open(&config, HostKeys::new(&config, key), &Default::default());
     if !tenure.is_validator() {
         return Err(StartError::HandedOver);
     }

@@ -153,7 +153,7 @@ impl Status {
         let BookingStatus { booked_ahead, fault } = broadcast.booking_status(protocol);
         Self {
             key,
-            books_slots: cluster.index_of(&key).is_some_and(|it| epoch.books(it)),
+            books_slots: cluster.books_at(now, &key),
             booked_slots: booked_ahead,
             booking_fault: fault,
             stands_by: protocol.keys().key != key,

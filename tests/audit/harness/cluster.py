@@ -57,7 +57,7 @@ class Cluster:
 
     def __init__(
         self, stakes, rogue=False, leaders=(), slot_ms=400, limit=8_000_000, link_mbit=0,
-        schedule="clock", guarded=(), last_slot=None, lanes=1, path="trees", **protocol,
+        schedule="clock", guarded=(), booking=(), last_slot=None, lanes=1, path="trees", **protocol,
     ):  # fmt: skip
         self.path = path
         if path == "lanes":
@@ -86,6 +86,8 @@ class Cluster:
         )
         for n in guarded:
             self.file["validator"][n]["transport_key"] = self.transport_key(n).hex()
+        for n in booking:
+            self.file["validator"][n]["books_slots"] = True
         if last_slot is not None:
             self.file["last_slot"] = last_slot
         if lanes > 1:

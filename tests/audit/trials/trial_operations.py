@@ -106,7 +106,7 @@ class SharedSigner(Signer):
 
 def with_spare(scene, shares_signer):
     """A stage, its validator 3, and a spare of that."""
-    stage = Stage(dataclasses.replace(scene, followers=1), guarded=[3] * shares_signer)
+    stage = Stage(dataclasses.replace(scene, followers=1), guarded=[3] * shares_signer, booking=[3])
     host, spare = stage.validators[3], stage.extra
     spare.key, spare.is_member = host.key, True
     shutil.copy(host.folder / "node.key", spare.folder / "validator.key")

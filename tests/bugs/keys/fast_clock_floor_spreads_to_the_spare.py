@@ -32,19 +32,23 @@ def trial(folder):
     net.make_spare(b)
     os.environ["LD_PRELOAD"] = str(folder / "clock.so")
     a.start()
+    peer.start()  # It books the slot, so its clock must be as wrong.
     del os.environ["LD_PRELOAD"]
     assert a.status().slot > 400_000
     if not CONTROL:
+        time.sleep(4)
         a.cli("publish", net.file)
     a.stop()
+    peer.stop()
     for host in net.hosts:
         host.start()
         host.cli("set-root", "--none")
     a.cli("allow-signing", max(net.slot() + 1, 0))
-    time.sleep(1)
+    time.sleep(4)
     assert lead(net, a) == "OK"
     done = b.cli("take-over", "--from", a.config, check=False)
     print("in slot", net.slot(), done.said)
+    time.sleep(3)
     codes = [lead(net, b), lead(net, a)]
     if "OK" in codes:
         return False, f"the validator leads: {codes}"

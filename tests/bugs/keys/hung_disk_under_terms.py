@@ -1,6 +1,7 @@
 """1100: a handover stops the whole validator if the disk of its directory of terms hangs. In the control no handover is tried."""
 
 import subprocess
+import time
 from pathlib import Path
 
 import keysrig as rig
@@ -17,11 +18,13 @@ def trial(folder: Path) -> tuple[bool, str]:
     a.put(f'terms_dir = "{folder}/disk/terms"')
     for host in net.hosts:
         host.start()
+    time.sleep(4)
     sh("fsfreeze --freeze disk")
     try:
         if not rig.CONTROL:
             print(b.cli("take-over", "--from", a.config, "--wait", 3, check=False).said)
-        code, reply = a.publish(net.next_slot_of(0), None, b"block")
+            time.sleep(3)
+        code, reply = (a if rig.CONTROL else b).publish(net.next_slot_of(0), None, b"block")
         print(reply)
     finally:
         sh("fsfreeze --unfreeze disk")

@@ -10,7 +10,7 @@ def trial(folder):
     rig.KESTREL = old
     net = rig.Net(folder, 2, followers=1, options=["--remote-signers"])
     a, peer, b = net.hosts
-    net.make_spare(b)
+    net.make_spare(b, books=False)
     for host, key in (a, 0), (peer, 1), (b, 0):
         host.start()
         host.start_signer(net.signing_key(key))

@@ -12,6 +12,8 @@ import keysrig as rig
 def trial(folder):
     net = rig.Net(folder, 3, followers=2)
     old, third, spares = net.hosts[:2], net.hosts[2], net.hosts[3:]
+    # Each of the two must be able to book its slots with the other alone.
+    net.file.write_text(net.file.read_text().replace(f'{net.keys[2]}"\nstake = 1000', f'{net.keys[2]}"\nstake = 400'))
     pair = old if rig.CONTROL else spares
     for index, spare in enumerate(spares):
         if rig.CONTROL:

@@ -1,4 +1,4 @@
-"""1760: a signer gives a wiped spare its old term again at a plain `take-over`, although it cannot fence the validator.
+"""1760: a spare that is wiped and takes over again signs beside a host that it cannot reach.
 
 The near spare's signer is stopped, and the spare hands over to a far one that signs by itself. It then loses its data folder
 and its terms, catches up, and is asked to take over while the two cannot reach each other. In the control it keeps its terms.
@@ -55,7 +55,7 @@ def trial(folder: Path) -> tuple[bool, str]:
         near.cli("format")
     for terms in [] if rig.CONTROL else list(near.folder.glob("*.terms")):
         shutil.rmtree(terms)
-    rig.nft("table inet t { chain c { type filter hook input priority 0; udp sport {7502, 7503} udp dport {7502, 7503} drop; }; }")
+    rig.keep_apart(near, far)
     near.start()
     near.start_signer(net.signing_key(0))
     near.cli("status", "--wait", 20)
@@ -67,11 +67,10 @@ def trial(folder: Path) -> tuple[bool, str]:
     if not RESTORE:
         rig.until(has_seen_far, "a block of the far spare at the near one")
         print(near.cli("take-over", check=False).said)
-    both = bool(rig.until(lambda: not near.status().stands_by and not far.status().stands_by, None, 2))
-    time.sleep(4)
-    twice, proofs = sorted(signed(near) & signed(far)), len(peer.told("equivocation"))
-    print("in the end the near spare stands by:", near.status().stands_by)
-    return both or bool(twice), f"both were the validator: {both}; signed twice: {twice}; the peer has {proofs} proofs"
+    since = net.slot()
+    time.sleep(8)
+    assert max(signed(near) | signed(far)) > since + 5, "the validator has stopped leading"
+    return net.judge({slot: [it.index for it in (near, far) if slot in signed(it)] for slot in signed(near) | signed(far)})
 
 
 rig.main(trial)

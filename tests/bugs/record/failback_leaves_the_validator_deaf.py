@@ -1,4 +1,4 @@
-"""1300. After a failback to the listed address, the peers go on sending to the fenced host.
+"""1300. After a failback to the listed address, the peers go on sending to the replaced host.
 
 The link between the validator's two sites is down, and the signers are at the first. Both sites reach the peers.
 In the control the two hosts still reach each other. With `--announce`, the first host has a `public_address`.
@@ -29,7 +29,6 @@ def main(folder):
     if "--announce" in sys.argv:
         first.add(f'public_address = "127.0.0.1:{PORT}"')
     first.start().set_cut([b""]).must()
-    must(lambda: first.status().term.number == 1, "the signer")
     far_signer.kill()
     if not CONTROL:
         net.rules("sites", *(f"udp sport {PORT + a} udp dport {PORT + b} drop" for a, b in ((0, 3), (3, 0))))

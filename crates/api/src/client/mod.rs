@@ -48,9 +48,7 @@ use self::connection::Connection;
 use self::messages::Turns;
 pub use self::messages::{Listener, Message, PassedVotes, retry_after, was_not_delivered};
 pub(crate) use self::messages::{NOT_DELIVERED_KEY, RETRY_AFTER_KEY};
-pub use self::streams::{
-    BlockReader, ByteStream, Publisher, SignRequests, SignerTask, Subscription, Votes,
-};
+pub use self::streams::{BlockReader, ByteStream, Publisher, SignRequests, Subscription, Votes};
 use crate::convert::{given, keys, name_bytes};
 use crate::proto;
 use crate::proto::turbine_client::TurbineClient;
@@ -428,27 +426,10 @@ impl Client {
         started: SystemTime,
         is_returning: bool,
     ) -> Result<SignRequests, Status> {
-        self.sign(SignRequests::greeting(key, started, is_returning)).await
-    }
-
-    /// Like [`Self::sign_since`], for a signer that the validator's hosts share, and whose latest term is `term`.
-    /// Read the call with [`SignRequests::next_task`].
-    pub async fn sign_in_terms(
-        &self,
-        key: PublicKey,
-        started: SystemTime,
-        is_returning: bool,
-        term: Option<Term>,
-    ) -> Result<SignRequests, Status> {
         let first = SignRequests::greeting(key, started, is_returning);
-        let latest_term = term.map(Into::into);
-        self.sign(proto::SignerMessage { keeps_terms: true, latest_term, ..first }).await
-    }
-
-    async fn sign(&self, first: proto::SignerMessage) -> Result<SignRequests, Status> {
         let (answers, messages) = SignRequests::messages(first);
         let requests = self.stub().sign(self.request(messages)).await?.into_inner();
-        Ok(SignRequests { requests, answers, old_host_has_stopped: false, is_from_old_host: false })
+        Ok(SignRequests { requests, answers })
     }
 
     /// A spare's bid to be the validator, for [`Self::take_over`]. Making one changes nothing.
@@ -461,14 +442,14 @@ impl Client {
         Ok(self.stub().hand_over(self.request(bid)).await?.into_inner())
     }
 
-    /// Makes a spare the validator. Give it its own bid if the hosts share a signer, and otherwise
-    /// the old host's [answer](Self::hand_over) to that.
+    /// Makes a spare the validator, whatever has become of the old host. Give it its own bid, or the
+    /// old host's [answer](Self::hand_over) to that.
     pub async fn take_over(&self, ticket: proto::Ticket) -> Result<Term, Status> {
         self.stub().take_over(self.request(ticket)).await?.into_inner().try_into()
     }
 
-    /// Makes the spare whose `bid` this is the validator, on your word that every other host stands by or stays off,
-    /// and that the key has never signed `floor` or a later slot.
+    /// Like [`Self::take_over`], with a floor. At a host that is no spare, it promises that every other host
+    /// is a spare or stays off, and that the key has never signed `floor` or a later slot.
     pub async fn force_take_over(&self, bid: proto::Ticket, floor: Slot) -> Result<Term, Status> {
         let request = proto::ForceTakeOverRequest { bid: Some(bid), floor: Some(floor.0) };
         self.stub().force_take_over(self.request(request)).await?.into_inner().try_into()

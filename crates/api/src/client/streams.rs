@@ -4,7 +4,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
 use kestrel_node::Vote;
-use kestrel_protocol::{BlockInfo, MAX_BLOCK_BYTES, Term};
+use kestrel_protocol::{BlockInfo, MAX_BLOCK_BYTES};
 use kestrel_shred::{BlockRef, Lane, PublicKey, SignRequest, Signature, Slot};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -148,8 +148,6 @@ impl Votes {
 /// A node's requests for signatures, and the way to answer them.
 #[derive(Debug)]
 pub struct SignRequests {
-    pub(super) old_host_has_stopped: bool,
-    pub(super) is_from_old_host: bool,
     pub(super) requests: Streaming<proto::SignRequest>,
     pub(super) answers: mpsc::Sender<signer_message::Part>,
 }
@@ -194,51 +192,6 @@ impl SignRequests {
         let answer = signer_message::Answer { set_id, outcome: Some(outcome) };
         let _ = self.answers.send(signer_message::Part::Answer(answer)).await;
     }
-
-    /// Like [`Self::next`], for a signer that keeps terms. Cancel-safe.
-    pub async fn next_task(&mut self) -> Result<SignerTask, Status> {
-        let request = self.requests.message().await?.ok_or_else(ended)?;
-        if let Some(claim) = request.claim {
-            self.old_host_has_stopped = request.old_host_has_stopped;
-            self.is_from_old_host = request.is_from_old_host;
-            return claim.try_into().map(SignerTask::Claim);
-        }
-        let spare_key = Some(&request.spare_key).filter(|it| !it.is_empty());
-        let spare_key =
-            spare_key.map(|it| crate::convert::name("spare_key", it).map(PublicKey)).transpose()?;
-        Ok(SignerTask::Sign(request.try_into()?, spare_key))
-    }
-
-    /// Whether the latest claim says that the old host has handed over, or is off.
-    pub fn old_host_has_stopped(&self) -> bool {
-        self.old_host_has_stopped
-    }
-
-    /// Whether the latest claim only tells that this node has handed over, to a host that may have another signer.
-    pub fn is_from_old_host(&self) -> bool {
-        self.is_from_old_host
-    }
-
-    /// Answers the oldest open claim with the term that has begun, or with the reason for refusing it.
-    pub async fn answer_claim(&self, answer: Result<Term, String>) {
-        use signer_message::Part::{ClaimRefusal, Granted};
-        let _ = self.answers.send(answer.map_or_else(ClaimRefusal, |it| Granted(it.into()))).await;
-    }
-
-    /// Tells the node that a term has begun, at whichever host.
-    pub async fn report_term(&self, term: Term) {
-        let _ = self.answers.send(signer_message::Part::TermBegun(term.into())).await;
-    }
-}
-
-/// What a node asks of a signer that keeps terms.
-#[derive(Clone, Copy, Debug)]
-pub enum SignerTask {
-    /// To sign, for the host with this spare key. Once a term has begun, sign only for its holder.
-    Sign(SignRequest, Option<PublicKey>),
-    /// To begin this term. Refuse unless it has a higher number than the latest, or is the latest.
-    /// Unless the [old host has stopped](SignRequests::old_host_has_stopped), refuse too if that may have another signer.
-    Claim(Term),
 }
 
 pub(super) fn ended() -> Status {

@@ -55,10 +55,8 @@ fn code(error: &Error) -> Code {
         Error::Epoch(_) | Error::BadParts => Code::InvalidArgument,
         Error::Open(_) | Error::NoLedger | Error::HasLedger => Code::FailedPrecondition,
         Error::Takeover(TakeoverError::BadTicket) => Code::InvalidArgument,
-        Error::Takeover(TakeoverError::Overtaken(_) | TakeoverError::Lapsed) => Code::Aborted,
-        Error::Takeover(
-            TakeoverError::Signer(_) | TakeoverError::Record(_) | TakeoverError::Unsaved(..),
-        ) => Code::Unavailable,
+        Error::Takeover(TakeoverError::Overtaken(_)) => Code::Aborted,
+        Error::Takeover(TakeoverError::Unsaved(..)) => Code::Unavailable,
         Error::Takeover(_) => Code::FailedPrecondition,
         Error::Replaced => Code::Aborted,
         Error::Fetch(_) => Code::ResourceExhausted,

@@ -4,18 +4,16 @@
 //! connection which has died unnoticed cannot lock out a signer that has restarted. Only a signer
 //! that comes back after it was replaced does not.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::fmt;
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use futures_util::stream::{self, Stream};
-use kestrel_node::{Fencing, PendingSignature, Signer, Term};
+use kestrel_node::{PendingSignature, Signer};
 use kestrel_shred::{Lanes, PublicKey, SetId};
 use tokio::sync::mpsc::{self, error::TrySendError};
-use tokio::sync::oneshot;
 use tonic::{Status, Streaming};
 
-use crate::convert::{name, name_bytes};
+use crate::convert::name;
 use crate::proto::signer_message::{Answer, Part, answer::Outcome};
 use crate::proto::{self, SignerMessage};
 
@@ -33,71 +31,31 @@ pub struct RemoteSigner {
     key: PublicKey,
     /// The way to the latest client. It is closed once that client's call has ended.
     client: Arc<Mutex<Option<Client>>>,
-    reporter: TermReporter,
 }
-
-/// Tells the node of the terms that its signer knows.
-#[derive(Clone, Default)]
-struct TermReporter(Arc<Mutex<Option<Report>>>);
-
-type Report = Box<dyn Fn(Term) + Send + Sync>;
-
-impl TermReporter {
-    fn report(&self, term: Term) {
-        self.0.lock().expect("no holder panics").iter().for_each(|report| report(term));
-    }
-}
-
-impl fmt::Debug for TermReporter {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("TermReporter(..)")
-    }
-}
-
-type ClaimReplier = oneshot::Sender<Result<Term, String>>;
 
 #[derive(Clone, Debug)]
 struct Client {
     requests: mpsc::Sender<PendingSignature>,
-    /// It is `None` unless the client keeps terms.
-    claims: Option<mpsc::Sender<(proto::SignRequest, ClaimReplier)>>,
     started_unix_nanos: u64,
 }
 
 impl RemoteSigner {
     /// The signer of the validator `key`, which is down until a client connects.
     pub fn new(key: PublicKey) -> Self {
-        Self { key, client: Arc::default(), reporter: TermReporter::default() }
+        Self { key, client: Arc::default() }
     }
 
     fn client(&self) -> MutexGuard<'_, Option<Client>> {
         self.client.lock().expect("no holder panics")
     }
 
-    fn claim(&self, term: Term, old_host_has_stopped: bool) -> Option<Fencing> {
-        let claims = match self.client().clone().filter(|it| !it.requests.is_closed()) {
-            Some(client) => Some(client.claims?),
-            None => None,
-        };
-        let claim = proto::SignRequest {
-            claim: Some(term.into()),
-            old_host_has_stopped,
-            ..Default::default()
-        };
-        Some(Box::pin(async move {
-            let (replier, reply) = oneshot::channel();
-            let gone = "it is not connected; start `kestrel sign` for this node, and try again";
-            claims.ok_or(gone)?.send((claim, replier)).await.or(Err(gone))?;
-            reply.await.or(Err(gone))?
-        }))
-    }
-
     /// Makes the sender of `messages` the signer, if it has the validator's key.
     pub(super) async fn connect(
         &self,
         mut messages: Streaming<SignerMessage>,
+        is_spare: bool,
     ) -> Result<Call, Status> {
-        let SignerMessage { part, started_unix_nanos, is_returning, keeps_terms, latest_term } =
+        let SignerMessage { part, started_unix_nanos, is_returning, keeps_terms } =
             messages.message().await?.unwrap_or_default();
         let Some(Part::Key(key)) = part else {
             return Err(Status::invalid_argument("the first message must be `key`"));
@@ -107,8 +65,12 @@ impl RemoteSigner {
             let why = format!("this node is the validator {}, and not {key}", self.key);
             return Err(Status::failed_precondition(why));
         }
-        let latest_term = latest_term.map(Term::try_from).transpose()?;
-        let (claimer, claims) = mpsc::channel(1);
+        if keeps_terms && is_spare {
+            return Err(Status::failed_precondition(
+                "this signer keeps terms, and would refuse a spare that takes over without it; upgrade \
+                 `kestrel sign`, or have your own signer sign for every host and leave out `keeps_terms`",
+            ));
+        }
         let (sender, requests) = mpsc::channel(MAX_UNREAD_REQUESTS);
         let mut client = self.client();
         let is_later =
@@ -116,12 +78,9 @@ impl RemoteSigner {
         if is_returning && client.as_ref().is_some_and(is_later) {
             return Err(replaced());
         }
-        latest_term.into_iter().for_each(|term| self.reporter.report(term));
-        let claimer = keeps_terms.then_some(claimer);
-        *client = Some(Client { requests: sender, claims: claimer, started_unix_nanos });
+        *client = Some(Client { requests: sender, started_unix_nanos });
         tracing::info!("a signer has connected");
-        let (reporter, (unanswered, open_claims)) = (self.reporter.clone(), Default::default());
-        Ok(Call { messages, requests, unanswered, claims, open_claims, reporter })
+        Ok(Call { messages, requests, unanswered: BTreeMap::new() })
     }
 }
 
@@ -142,31 +101,6 @@ impl Signer for RemoteSigner {
     fn is_down(&self) -> bool {
         self.client().as_ref().is_none_or(|client| client.requests.is_closed())
     }
-
-    fn begin_term(&self, claim: Term) -> Option<Fencing> {
-        self.claim(claim, false)
-    }
-
-    fn adopt_term(&self, claim: Term) -> Option<Fencing> {
-        self.claim(claim, true)
-    }
-
-    fn note_handover(&self, term: Term) {
-        let claim = proto::SignRequest {
-            claim: Some(term.into()),
-            old_host_has_stopped: true,
-            is_from_old_host: true,
-            ..Default::default()
-        };
-        // A signer that misses this reads the term from the status when it next connects.
-        if let Some(claims) = self.client().as_ref().and_then(|it| it.claims.as_ref()) {
-            let _ = claims.try_send((claim, oneshot::channel().0));
-        }
-    }
-
-    fn report_terms(&self, report: Report) {
-        *self.reporter.0.lock().expect("no holder panics") = Some(report);
-    }
 }
 
 const NOT_CONNECTED: &str = "it is not connected";
@@ -185,10 +119,6 @@ pub(super) struct Call {
     requests: mpsc::Receiver<PendingSignature>,
     /// At most the sets of the blocks that the node is publishing.
     unanswered: BTreeMap<SetId, PendingSignature>,
-    claims: mpsc::Receiver<(proto::SignRequest, ClaimReplier)>,
-    /// The claims that have been sent and not answered, in order.
-    open_claims: VecDeque<ClaimReplier>,
-    reporter: TermReporter,
 }
 
 impl Call {
@@ -196,12 +126,11 @@ impl Call {
     pub(super) fn into_requests(
         self,
         lanes: Lanes,
-        spare_key: Option<PublicKey>,
         stopped: impl Future<Output = ()>,
     ) -> impl Stream<Item = Result<proto::SignRequest, Status>> {
         stream::try_unfold((self, Box::pin(stopped)), move |(mut call, mut stopped)| async move {
             let request = tokio::select! {
-                request = call.next_request(lanes, spare_key) => request?,
+                request = call.next_request(lanes) => request?,
                 () = &mut stopped => return Err(Status::unavailable("the node has stopped")),
             };
             Ok(request.map(|request| (request, (call, stopped))))
@@ -209,23 +138,11 @@ impl Call {
     }
 
     /// Takes answers until there is a request to send; `None` if the client has ended its stream.
-    async fn next_request(
-        &mut self,
-        lanes: Lanes,
-        spare_key: Option<PublicKey>,
-    ) -> Result<Option<proto::SignRequest>, Status> {
+    async fn next_request(&mut self, lanes: Lanes) -> Result<Option<proto::SignRequest>, Status> {
         loop {
             tokio::select! {
                 message = self.messages.message() => match message?.map(|it| it.part) {
                     Some(Some(Part::Answer(answer))) => self.take_answer(answer)?,
-                    Some(Some(Part::Granted(term))) => {
-                        let term = term.try_into()?;
-                        // The caller may have given up, but the old host is fenced all the same.
-                        self.reporter.report(term);
-                        self.settle_claim(Ok(term));
-                    }
-                    Some(Some(Part::ClaimRefusal(why))) => self.settle_claim(Err(printable(&why))),
-                    Some(Some(Part::TermBegun(term))) => self.reporter.report(term.try_into()?),
                     Some(_) => return Err(Status::invalid_argument("expected an `answer`")),
                     None => return Ok(None),
                 },
@@ -235,22 +152,10 @@ impl Call {
                     if pending.is_wanted() {
                         let request = *pending.request();
                         self.unanswered.insert(request.header.id(), pending);
-                        let spare_key = spare_key.map(|it| name_bytes(it.0)).unwrap_or_default();
-                        let request = proto::SignRequest::new(request, lanes);
-                        return Ok(Some(proto::SignRequest { spare_key, ..request }));
+                        return Ok(Some(proto::SignRequest::new(request, lanes)));
                     }
                 }
-                Some((claim, replier)) = self.claims.recv() => {
-                    self.open_claims.push_back(replier);
-                    return Ok(Some(claim));
-                }
             }
-        }
-    }
-
-    fn settle_claim(&mut self, answer: Result<Term, String>) {
-        if let Some(replier) = self.open_claims.pop_front() {
-            let _ = replier.send(answer);
         }
     }
 

@@ -32,7 +32,7 @@ impl Broadcast {
     }
 
     /// The slot from which on this key has signed nothing, if this process has been given a floor.
-    pub fn first_unsigned_slot(&self, link: &Link) -> Option<Slot> {
+    pub(super) fn first_unsigned_slot(&self, link: &Link) -> Option<Slot> {
         let led = self.guard.led.ranges().last().map(|it| link.env.lanes().slot_of(*it.end()));
         self.guard.floor.map(|floor| led.map_or(floor, |slot| floor.max(slot.next())))
     }
@@ -97,6 +97,9 @@ impl Broadcast {
         {
             // Another process with this key, such as a hot spare, may have signed the slot.
             Err(PublishError::AlreadySigned(slot))
+        } else if env.spare_of.is_some() && !env.cluster.books(lanes.slot_of(slot), &env.public_key)
+        {
+            Err(PublishError::SpareWithoutBooking(slot))
         } else {
             self.guard.check(env, slot, self.held.has_reached(slot))
         }

@@ -84,7 +84,7 @@ pub enum PublishError {
     NotBooked(Slot, BookingFault),
     #[error(
         "a spare signs only booked slots, and the epoch of slot {0} does not have this validator book; give its entry \
-         `books_slots = true` in an epoch (`kestrel add-epoch`)"
+         `books_slots = true` in an epoch (`kestrel add-epoch`), or make this its only host, as `kestrel status` says"
     )]
     SpareWithoutBooking(Slot),
     #[error(
@@ -113,12 +113,6 @@ pub enum SignerFault {
          or make it a spare with `spare_key_file`, and then restart this one"
     )]
     KeyInUseTwice(String),
-    #[error(
-        "this node has stopped signing, since another host has signed slot {0}; if that has taken over, \
-         this one stands by once it hears from that host or from its signer; if none has, stop the other \
-         host, and restart this one"
-    )]
-    OtherHostSigns(Slot),
     #[error(
         "this node signs nothing while its listed port is taken, perhaps by another copy of it; stop \
          one of the two programs, or give this node a free port as its `public_address`"

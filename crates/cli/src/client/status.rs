@@ -170,7 +170,10 @@ fn as_text(status: &NodeStatus) -> String {
     let needs_ledger = ["tip", "root", "start", "feed", "disk"];
     let rows = rows.iter().filter(|row| !(status.without_ledger && needs_ledger.contains(&row.0)));
     let warnings = status.warnings.iter().map(|it| format!("warning  {it}\n"));
-    let term = status.term.map(|it| format!("term     {}, of the host {}\n", it.number, it.holder));
+    let term = status.term.map(|it| match it.holder {
+        kestrel_node::Term::UNKNOWN_HOST => format!("term     {}, of another host\n", it.number),
+        holder => format!("term     {}, of the host {holder}\n", it.number),
+    });
     rows.map(|(label, value)| format!("{label:8} {value}\n"))
         .chain(term)
         .chain(lanes)

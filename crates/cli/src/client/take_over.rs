@@ -13,13 +13,11 @@ use crate::config::{NodeFile, read, read_token};
 
 /// Make a hot spare the validator.
 ///
-/// If the hosts share a signer, that fences the old host, which may be dead or cut off. Otherwise the old host
-/// must hand over, so name it with --from or --from-api. If the command is interrupted, run it again.
-/// If that cannot rule out a takeover by another host meanwhile, it asks you to add --force.
-/// If no host is left that could hand over, use --force.
+/// The old host may be running, dead or cut off. The validator must book its slots (`books_slots`), so that no slot is
+/// signed by both. If the command is interrupted, or a host has been wiped or restored, run it again.
 #[derive(clap::Args)]
 pub struct Args {
-    /// The config of the node that is to hand over.
+    /// The config of the old host, which then stands by at once, and not only when it hears this one.
     #[arg(long, value_name = "FILE")]
     from: Option<PathBuf>,
     /// That node's HOST:PORT or unix:PATH, instead of its config.
@@ -31,8 +29,8 @@ pub struct Args {
     /// Use TLS to that node, and trust this PEM certificate.
     #[arg(long, value_name = "FILE", requires = "from_api")]
     from_ca_file: Option<PathBuf>,
-    /// Take over although no host hands over and no signer fences. You promise that no other takeover is under way,
-    /// and that every other host stays off or goes on standing by. If that or --floor is false, a slot can be signed twice.
+    /// Give a floor too. Only this makes a host without `spare_key_file` the validator again. There you promise that every other
+    /// host is a spare or stays off. If that or --floor is false, and the validator does not book, a slot can be signed twice.
     #[arg(long, requires = "floor")]
     force: bool,
     /// With --force: the slot after the last that any host may have signed.
@@ -41,7 +39,7 @@ pub struct Args {
     /// Give that floor although it is over an hour ahead. A floor never falls.
     #[arg(long, requires = "force")]
     far_ahead: bool,
-    /// Give up if a node or the signer has not answered after this long.
+    /// Give up if a node has not answered after this long.
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]
     wait: u32,
     #[command(flatten)]

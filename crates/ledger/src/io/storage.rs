@@ -23,43 +23,28 @@ pub struct Instructions {
     /// The latest takeover that the node knows of.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub term: Option<Term>,
-    /// Whether the host has a record of that term outside its data folder too, so that an absent one has been lost.
-    /// Without a `term`, the host has heard a successor, and does not know which.
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    pub term_has_record: bool,
+    /// Only earlier releases set this. Without a `term`, it says that the host has heard a successor.
+    #[serde(rename = "term_has_record", skip_serializing_if = "std::ops::Not::not")]
+    pub has_seen_takeover: bool,
     /// The validator that those two are about, since a folder may be copied to another. Earlier releases named none.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub term_of: Option<PublicKey>,
-    /// What else the host's record says of that term.
-    #[serde(skip_serializing_if = "TermNotes::is_empty")]
-    pub term_notes: TermNotes,
-}
-
-/// What a host must still know of its latest term if its record is lost, or could not be written.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
-#[serde(default)]
-pub struct TermNotes {
-    /// Whether it has heard a host of a later term.
-    pub has_given_way: bool,
-    /// When it learned of the term, in nanoseconds since 1970.
-    pub learned_at: Option<u64>,
-}
-
-impl TermNotes {
-    fn is_empty(&self) -> bool {
-        *self == Self::default()
-    }
 }
 
 /// The time from one takeover to the next, in which one of a validator's hosts is the validator.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Term {
-    /// It rises with each takeover, from 1.
+    /// It rises with each takeover. It is the time of that in milliseconds since 1970, unless a higher one was known.
     pub number: u64,
-    /// The spare key of that host.
+    /// The spare key of that host, the validator's key if it has none, or [`Self::UNKNOWN_HOST`].
     pub holder: PublicKey,
-    /// The hosts of earlier terms have signed no slot from this one on.
+    /// That host signs no earlier slot.
     pub floor: Slot,
+}
+
+impl Term {
+    /// The holder of a term that the node has only heard of, since packets carry nothing but its number.
+    pub const UNKNOWN_HOST: PublicKey = PublicKey([0; 32]);
 }
 
 /// Something that is taken out of the store, and why.

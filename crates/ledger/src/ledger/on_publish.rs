@@ -6,7 +6,7 @@ use kestrel_broadcast::leader::errors::PublishError;
 use kestrel_link::Link;
 use kestrel_shred::{BlockRef, PublicKey, Slot};
 
-use crate::io::storage::{Term, TermNotes};
+use crate::io::storage::Term;
 use crate::ledger::Ledger;
 
 impl Ledger {
@@ -26,23 +26,10 @@ impl Ledger {
         self.records.instructions.term
     }
 
-    /// Stores a term, and raises the floor to the term's. A process that has no floor still needs one.
-    pub fn record_term(
-        &mut self,
-        link: &Link,
-        broadcast: &mut Broadcast,
-        term: Option<Term>,
-        has_record: bool,
-        validator: Option<PublicKey>,
-        notes: TermNotes,
-    ) {
+    /// Stores the latest term of `validator`.
+    pub fn record_term(&mut self, term: Term, validator: PublicKey) {
         let stored = &mut self.records.instructions;
-        (stored.term, stored.term_has_record, stored.term_of) = (term, has_record, validator);
-        stored.term_notes = notes;
-        stored.signing_floor = stored.signing_floor.max(term.map(|it| it.floor));
-        if let Some(term) = term.filter(|_| broadcast.signing_floor().is_some()) {
-            broadcast.allow_signing_from(link, term.floor);
-        }
+        (stored.term, stored.term_of) = (Some(term), Some(validator));
         self.records.write_next(&mut self.out);
     }
 

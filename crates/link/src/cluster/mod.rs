@@ -478,6 +478,11 @@ impl Cluster {
             && self.index_of(key).is_some_and(|it| self.epoch_of_slot(slot).books(it))
     }
 
+    /// Whether `key` books its slots in the epoch that runs at `now`.
+    pub fn books_at(&self, now: Time, key: &PublicKey) -> bool {
+        self.index_of(key).is_some_and(|it| self.epoch_at(now).books(it))
+    }
+
     /// Whether the epoch of `slot` has been forgotten.
     pub fn has_forgotten(&self, slot: Slot) -> bool {
         self.schedule.lanes().slot_of(slot) < self.kept_from

@@ -113,7 +113,7 @@ impl<H: Host> Core<H> {
                 let status = Status::of(&self.protocol, view, key, address, now, self.wall_time());
                 let signer_fault = self.signing.stopped_by.clone().or(status.signer_fault);
                 let mut warnings = self.warnings.list(now);
-                warnings.extend(self.signing.tenure.warning());
+                warnings.extend(self.tenure_warning());
                 let status = Status { warnings, signer_fault, ..status };
                 answer(reply, Ok((status, self.protocol.cluster().clone())));
             }

@@ -1,101 +1,90 @@
 //! The packet thread's part in a [takeover](crate::takeover): it has the protocol follow what the tenure decides.
 
-use std::time::Duration;
-
-use kestrel_protocol::{PublishError, Term};
+use kestrel_protocol::Term;
 use kestrel_shred::Slot;
 
 use super::core::{Core, Host};
 use super::on_mail::answer;
 use crate::client::waiters::Awaited;
 use crate::error::Error;
-use crate::takeover::{Claim, TakeoverError, TermCommand, Warrant};
-
-/// A handover is refused if it would keep a validator that leads now from leading for longer than this.
-const LONGEST_SILENCE: Duration = Duration::from_secs(60);
+use crate::takeover::{TakeoverError, TermCommand};
 
 impl<H: Host> Core<H> {
     pub(super) fn handle_term_command(&mut self, command: TermCommand) {
         match command {
             TermCommand::Bid(reply) => answer(reply, self.bid()),
-            TermCommand::Save(reply) => self.signing.tenure.save(reply),
-            TermCommand::HandOver(bid, reply) => answer(reply, self.hand_over(bid)),
-            TermCommand::Check(term, warrant, reply) => {
-                answer(reply, self.signing.tenure.check(term, warrant).map_err(Error::from))
-            }
-            TermCommand::Enter { term, warrant, gives_floor, reply } => {
-                match self.enter_term(term, warrant, gives_floor) {
-                    Ok(()) => self.waiters.add(Awaited::InstructionsSaved, reply),
-                    Err(refusal) => answer(reply, Err(refusal)),
+            TermCommand::Leave(term, reply) => answer(reply, self.enter_term(term)),
+            TermCommand::Enter(term, reply) => match self.enter_term(term) {
+                Ok(()) => {
+                    self.protocol.allow_signing_from(term.floor);
+                    self.waiters.add(Awaited::InstructionsSaved, reply);
                 }
-            }
+                refusal => answer(reply, refusal),
+            },
         }
     }
 
-    fn bid(&mut self) -> Result<Claim, Error> {
-        let (wall_time, tenure) = (self.wall_time(), &mut self.signing.tenure);
-        // No event tells of the blocks that an earlier process has stored.
-        let validator = tenure.host.validator.key;
-        if let Some(block) = self.protocol.full().and_then(|it| it.latest_block_of(validator)) {
-            tenure.witness(self.protocol.cluster().lanes().slot_of(block.slot));
+    fn bid(&self) -> Result<Term, Error> {
+        if self.is_spare_without_bookings() {
+            return Err(TakeoverError::DoesNotBook.into());
         }
-        Ok(tenure.bid(wall_time)?)
+        // The floor is a second defence, beside the bookings.
+        let tenure = &self.signing.tenure;
+        let seen =
+            self.protocol.full().and_then(|it| it.latest_block_of(tenure.host.validator.key));
+        let lanes = self.protocol.cluster().lanes();
+        Ok(tenure.bid(self.wall_time(), seen.map_or(Slot(0), |it| lanes.slot_of(it.slot).next())))
     }
 
-    fn enter_term(&mut self, term: Term, warrant: Warrant, gives_floor: bool) -> Result<(), Error> {
-        let times = (self.now, self.wall_time());
-        if self.signing.tenure.enter(times, term, warrant)? {
-            self.follow_term(term, !matches!(warrant, Warrant::Signer | Warrant::Report));
+    /// Goes by `term`, whichever host it names.
+    pub(super) fn enter_term(&mut self, term: Term) -> Result<(), Error> {
+        let tenure = &mut self.signing.tenure;
+        let was_validator = tenure.is_validator();
+        tenure.enter(term)?;
+        let protocol = self.protocol.ledger();
+        protocol.record_term(term, tenure.host.validator.key);
+        protocol.change_keys(self.now, tenure.keys());
+        if tenure.is_validator() {
+            tracing::info!(term.number, "this node's term as the validator has begun");
+        } else {
+            tracing::warn!(term.number, "another host's term has begun, so this node stands by");
         }
-        // When a takeover is repeated, the signer's floor is above the block that this node is publishing.
-        if gives_floor && self.protocol.broadcast().signing_floor().is_none() {
-            self.protocol.allow_signing_from(term.floor);
+        if tenure.is_validator() != was_validator {
+            self.signing.stopped_by = None;
         }
         Ok(())
     }
 
-    fn hand_over(&mut self, bid: Claim) -> Result<Claim, Error> {
-        let floor = self.successors_floor();
-        let wall_time = self.wall_time();
-        let made_at = self.now - (wall_time - bid.made_at);
-        let tenure = &mut self.signing.tenure;
-        let before = tenure.term();
-        let outcome = tenure.hand_over(bid, made_at, wall_time, floor);
-        if let Some(term) = tenure.term().filter(|&it| Some(it) != before) {
-            self.follow_term(term, true);
-        }
-        outcome
+    /// Whether the validator books the running slot.
+    pub(super) fn books_slots(&self) -> bool {
+        self.protocol.cluster().books_at(self.now, &self.signing.tenure.host.validator.key)
     }
 
-    fn successors_floor(&self) -> Result<Slot, Error> {
-        let (broadcast, cluster) = (self.protocol.broadcast(), self.protocol.cluster());
-        let floor =
-            broadcast.first_unsigned_slot(&self.protocol).ok_or(PublishError::NoSigningFloor)?;
-        let is_far = !cluster.schedule().is_opened_by_client()
-            && Some(floor) > broadcast.signing_floor()
-            && floor > cluster.clock().next_after(self.now + LONGEST_SILENCE);
-        if is_far {
-            Err(TakeoverError::SignedFarAhead(Slot(floor.0 - 1)).into())
+    fn is_spare_without_bookings(&self) -> bool {
+        self.signing.tenure.host.spare_key().is_some() && !self.books_slots()
+    }
+
+    /// What to tell the operator of a host that cannot sign as it is set up, or that has a twin.
+    pub(super) fn tenure_warning(&self) -> Option<String> {
+        let tenure = &self.signing.tenure;
+        if self.is_spare_without_bookings() {
+            Some(TakeoverError::DoesNotBook.to_string())
+        } else if tenure.is_validator() {
+            let twin = self.protocol.twin().filter(|it| it.term == self.protocol.env.term)?;
+            self.books_slots().then(|| {
+                format!(
+                    "another node answers with this validator's key at {}; bookings keep the two from signing \
+                     the same slot, but slots are lost until you stop one, or make it a spare",
+                    twin.address
+                )
+            })
         } else {
-            Ok(floor)
-        }
-    }
-
-    /// If the decision `needs_record`, a later process that does not find it there stands by.
-    pub(super) fn follow_tenure(&mut self, term: Option<Term>, needs_record: bool) {
-        let (protocol, tenure) = (self.protocol.ledger(), &self.signing.tenure);
-        protocol.change_keys(self.now, tenure.keys());
-        protocol.record_term(term, needs_record, Some(tenure.host.validator.key), tenure.notes());
-        self.signing.stopped_by = None;
-    }
-
-    fn follow_term(&mut self, term: Term, needs_record: bool) {
-        self.follow_tenure(Some(term), needs_record);
-        let Term { number, holder, .. } = term;
-        if self.signing.tenure.is_validator() {
-            tracing::info!(number, "this node's term as the validator has begun");
-        } else {
-            tracing::warn!(number, %holder, "another host's term has begun, so this node stands by");
+            tenure.host.spare_key().is_none().then(|| {
+                "this host stands by, since it has seen a takeover; to fail back, restart it with a \
+                 `spare_key_file`, and run `kestrel take-over`; or, if every other host is a spare or off for \
+                 good, run `kestrel take-over --force --floor SLOT`"
+                    .into()
+            })
         }
     }
 }

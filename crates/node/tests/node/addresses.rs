@@ -4,7 +4,7 @@ use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::{fs, thread};
 
 use kestrel_node::{
-    Cluster, Error, FeedPolicy, Node, Slot, address_advice, generate_key, read_validator_file,
+    Cluster, Error, FeedPolicy, Node, address_advice, generate_key, read_validator_file,
 };
 use kestrel_protocol::Unresolved;
 
@@ -99,7 +99,12 @@ fn spares_that_have_taken_over_find_each_other_after_a_restart() {
 }
 
 fn restart_two_movers(are_spares: bool) {
-    let rig = Rig::new(3);
+    let mut rig = Rig::new(3);
+    rig.file.validators[..2].iter_mut().for_each(|it| it.books_slots = are_spares);
+    if are_spares {
+        // The one keeper that stays up must be enough.
+        rig.file.validators[1].stake = 2;
+    }
     let spare_keys = [(); 2].map(|()| are_spares.then(generate_key));
     let moved = [(); 2].map(|()| free_address(Ipv4Addr::LOCALHOST.into()));
     let start = |index: usize| {
@@ -115,7 +120,7 @@ fn restart_two_movers(are_spares: bool) {
     let nodes = [start(0), start(1), rig.start(2)];
     run(async {
         for spare in nodes[..2].iter().filter(|_| are_spares) {
-            spare.force_take_over(&spare.bid().await?, Slot(0)).await?;
+            spare.take_over(&spare.bid().await?).await?;
         }
         while !(has_recorded(0) && has_recorded(1)) {
             pause().await;

@@ -125,6 +125,7 @@ pub async fn begin(leader: &Node, parent: Option<BlockRef>) -> Result<(Slot, Pub
         let slot = leader.status().await?.next_leader_slots[0];
         match leader.begin_block(slot, parent).await {
             Err(Error::Publish(PublishError::TooLate(_))) => {}
+            Err(Error::Publish(PublishError::NotBooked(..))) => pause().await,
             begun => return Ok((slot, begun?)),
         }
     }
@@ -143,6 +144,8 @@ pub async fn publish(
         };
         match sent.await {
             Err(Error::Publish(PublishError::TooLate(_))) => {}
+            // On the clock, a keeper books nothing for its first 3 s.
+            Err(Error::Publish(PublishError::NotBooked(..))) => pause().await,
             result => return result,
         }
     }

@@ -1,10 +1,10 @@
-//! A spare takes over from a validator that holds its own signing key, and a key that is in use twice stops signing.
+//! A spare takes over from a validator that books its slots. One that does not stops signing if its key is in use twice.
 
 use std::net::Ipv4Addr;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 
-use kestrel_node::protocol::{Instructions, PublishError, Write};
+use kestrel_node::protocol::{PublishError, Write};
 use kestrel_node::{
     BlockRef, Config, Error, FeedPolicy, Lane, Node, NotReady, ScheduleKind, SecretKey,
     SignerFault, Slot, StartError, TakeoverError, Term, Ticket, generate_key,
@@ -45,7 +45,16 @@ async fn start(config: Config) -> Result<Node, Error> {
 
 impl Hosts {
     async fn start(lanes: u64) -> Result<Self, Error> {
+        Self::launch(lanes, true).await
+    }
+
+    async fn unbooked(lanes: u64) -> Result<Self, Error> {
+        Self::launch(lanes, false).await
+    }
+
+    async fn launch(lanes: u64, books_slots: bool) -> Result<Self, Error> {
         let mut rig = Rig::new(2);
+        rig.file.validators[0].books_slots = books_slots;
         rig.keys.extend([generate_key(), generate_key()]);
         (rig.file.schedule, rig.file.slot_ms) = (ScheduleKind::Consensus, 20_000);
         (rig.file.lanes, rig.file.leaders) = (lanes.try_into().unwrap(), Vec::new());
@@ -64,14 +73,16 @@ impl Hosts {
         start(config(&self.rig, index)).await
     }
 
-    /// Loses the data folder and the record of terms.
-    async fn restart_on_new_disk(&self, node: &Node, index: usize) -> Result<Node, Error> {
+    async fn wipe(&self, node: &Node, index: usize) -> Result<Node, Error> {
         node.shutdown().await;
-        let folder = config(&self.rig, index).data_dir;
-        for lost in [folder.with_added_extension("terms"), folder] {
-            std::fs::remove_dir_all(lost).unwrap();
-        }
+        std::fs::remove_dir_all(config(&self.rig, index).data_dir).unwrap();
         start(config(&self.rig, index)).await
+    }
+
+    /// Returns why `host` does not sign `slot`.
+    async fn refusal(&self, host: &Node, slot: u64) -> Result<Error, Error> {
+        host.open_slot(Slot(slot), host.key()).await?;
+        Ok(host.publish(Slot(slot), None, "another version").await.unwrap_err())
     }
 
     /// Returns once the peer has the block.
@@ -79,8 +90,13 @@ impl Hosts {
         for node in [&self.peer, host] {
             node.open_slot(Slot(slot), host.key()).await?;
         }
-        let block = host.publish(Slot(slot), None, generate_key().seed().to_vec()).await?;
-        self.peer.await_block(block.id).await.map(|_| block)
+        loop {
+            match host.publish(Slot(slot), None, generate_key().seed().to_vec()).await {
+                // The peer may not have found a new host yet.
+                Err(Error::Publish(PublishError::NotBooked(..))) => pause().await,
+                signed => return self.peer.await_block(signed.clone()?.id).await.and(signed),
+            }
+        }
     }
 }
 
@@ -90,22 +106,22 @@ fn is_below_floor(outcome: Result<BlockRef, Error>) -> bool {
 
 // Bug 335.
 #[test]
-fn a_spare_follows_and_then_leads_only_after_a_handover() {
-    for lanes in [1, 2] {
+fn a_spare_follows_and_then_leads_only_after_a_takeover() {
+    for (lanes, hands_over) in [(1, true), (2, true), (1, false)] {
         run(async {
             let hosts = Hosts::start(lanes).await?;
             let Hosts { old, spare, .. } = &hosts;
-            spare.allow_signing_from(Slot(0)).await?;
             spare.await_block(hosts.publish(old, 5).await?.id).await?;
             assert_eq!(hosts.publish(spare, 6).await, STANDS_BY);
-            let bid = spare.bid().await?;
-            assert_eq!(spare.take_over(&bid).await, Err(TakeoverError::NoFence.into()));
-
-            let term = spare.take_over(&old.hand_over(&bid).await?).await?;
-            assert_eq!((term.number, term.floor), (1, Slot(6)));
+            let mut ticket = spare.bid().await?;
+            if hands_over {
+                ticket = old.hand_over(&ticket).await?;
+                assert_eq!(hosts.publish(old, 6).await, STANDS_BY);
+            }
+            assert_eq!(spare.take_over(&ticket).await?.floor, Slot(6));
             assert!(is_below_floor(hosts.publish(spare, 4).await));
-            assert_eq!(hosts.publish(old, 6).await, STANDS_BY);
             hosts.publish(spare, 6).await?;
+            until_standing_by(old).await?;
 
             let old = hosts.restart(old, 0).await?;
             old.allow_signing_from(Slot(0)).await?;
@@ -115,6 +131,169 @@ fn a_spare_follows_and_then_leads_only_after_a_handover() {
             hosts.publish(&spare, 7).await.map(drop)
         });
     }
+}
+
+async fn until_standing_by(node: &Node) -> Result<(), Error> {
+    while !node.status().await?.stands_by {
+        pause().await;
+    }
+    Ok(())
+}
+
+async fn take_over(node: &Node) -> Result<Term, Error> {
+    node.take_over(&node.bid().await?).await
+}
+
+// Bugs 893, 944, 1349 and 1528.
+#[test]
+fn a_takeover_works_again_after_any_interruption_or_wipe() {
+    run(async {
+        let hosts = Hosts::start(1).await?;
+        let other = start(config(&hosts.rig, SPARE + 1)).await?;
+        hosts.old.hand_over(&hosts.spare.bid().await?).await?;
+        let old = hosts.restart(&hosts.old, 0).await?;
+        let spare = hosts.restart(&hosts.spare, SPARE).await?;
+        take_over(&other).await?;
+        hosts.publish(&other, 1).await?;
+
+        // Neither of these two has heard of that takeover.
+        spare.take_over(&old.hand_over(&spare.bid().await?).await?).await?;
+        hosts.publish(&spare, 2).await?;
+        let other = hosts.wipe(&other, SPARE + 1).await?;
+        other.take_over(&spare.hand_over(&other.bid().await?).await?).await?;
+        hosts.publish(&other, 3).await?;
+        let spare = hosts.wipe(&spare, SPARE).await?;
+        take_over(&spare).await?;
+        hosts.publish(&spare, 4).await?;
+        until_standing_by(&other).await
+    });
+}
+
+// Bug 766.
+#[test]
+fn a_ticket_that_is_used_again_deposes_no_later_host_and_has_no_slot_signed_twice() {
+    run(async {
+        let hosts = Hosts::start(1).await?;
+        let (spare, other) = (&hosts.spare, start(config(&hosts.rig, SPARE + 1)).await?);
+        let ticket = hosts.old.hand_over(&spare.bid().await?).await?;
+        spare.take_over(&ticket).await?;
+        hosts.publish(spare, 1).await?;
+        let term = other.take_over(&spare.hand_over(&other.bid().await?).await?).await?;
+        assert_eq!(spare.take_over(&ticket).await, Err(TakeoverError::Overtaken(term).into()));
+        hosts.publish(&other, 2).await?;
+
+        let wiped = hosts.wipe(spare, SPARE).await?;
+        wiped.take_over(&ticket).await?;
+        hosts.refusal(&wiped, 2).await?;
+        until_standing_by(&wiped).await?;
+        hosts.publish(&other, 3).await.map(drop)
+    });
+}
+
+#[test]
+fn a_spare_whose_clock_is_behind_the_latest_term_takes_over_at_the_second_try() {
+    run(async {
+        let hosts = Hosts::start(1).await?;
+        let mut fast = config(&hosts.rig, SPARE + 1);
+        fast.clock_offset = Some(Box::new(|| 86_400_000));
+        let (fast, spare) = (start(fast).await?, &hosts.spare);
+        take_over(&fast).await?;
+        hosts.publish(&fast, 1).await?;
+        take_over(spare).await?;
+        until_standing_by(spare).await?;
+        take_over(spare).await?;
+        hosts.publish(spare, 2).await.map(drop)
+    });
+}
+
+#[test]
+fn a_spare_of_a_validator_that_does_not_book_is_refused_and_told_the_remedy() {
+    run(async {
+        let hosts = Hosts::unbooked(1).await?;
+        assert_eq!(hosts.spare.bid().await, Err(TakeoverError::DoesNotBook.into()));
+        let warnings = hosts.spare.status().await?.warnings;
+        assert!(warnings.iter().any(|it| it.contains("`books_slots = true`")), "{warnings:?}");
+        hosts.publish(&hosts.old, 1).await.map(drop)
+    });
+}
+
+/// Restarts a host on a data folder into which an earlier release has written these `instructions`.
+async fn upgraded(hosts: &Hosts, index: usize, instructions: &str) -> Result<Node, Error> {
+    let instructions = serde_json::from_str(instructions).unwrap();
+    store(&hosts.rig, index, &[Write::Instructions(instructions)]);
+    let node = start(config(&hosts.rig, index)).await?;
+    node.allow_signing_from(Slot(0)).await.map(|()| node)
+}
+
+fn old_term(holder: kestrel_node::PublicKey) -> String {
+    let term = serde_json::to_string(&Term { number: 1, holder, floor: Slot(0) }).unwrap();
+    format!(
+        r#"{{"term":{term},"term_has_record":true,"term_notes":{{"has_given_way":false,"learned_at":6}}}}"#
+    )
+}
+
+// Bugs 700, 940, 1078, 1103 and 1340.
+#[test]
+fn a_first_host_that_an_earlier_release_has_replaced_stands_by_until_it_is_forced() {
+    let gave_way =
+        r#"{"term_has_record":true,"term_notes":{"has_given_way":true,"learned_at":null}}"#;
+    let handed_over = old_term(generate_key().public());
+    let traces = [
+        (&*handed_over, None),
+        (gave_way, None),
+        ("{}", Some("0.terms")),
+        ("{}", Some("old.key.terms")),
+    ];
+    for (instructions, dir) in traces {
+        run(async {
+            let hosts = Hosts::unbooked(1).await?;
+            hosts.old.shutdown().await;
+            if let Some(dir) = dir.map(|it| hosts.rig.folder.path().join(it)) {
+                let name = format!("{}-{}", hosts.rig.file.cluster, hosts.old.key());
+                let record =
+                    format!("stamp 1\nid 2\nin-doubt false\nterm 1 {} 0\n", hosts.peer.key());
+                std::fs::create_dir_all(&dir)
+                    .and_then(|()| std::fs::write(dir.join(name), record))
+                    .unwrap();
+            }
+            let old = upgraded(&hosts, 0, instructions).await?;
+            assert_eq!(hosts.publish(&old, 1).await, STANDS_BY);
+            assert_eq!(take_over(&old).await, Err(TakeoverError::NoSpareKey.into()));
+            old.force_take_over(&old.bid().await?, Slot(2)).await?;
+            let old = hosts.restart(&old, 0).await?;
+            old.allow_signing_from(Slot(0)).await?;
+            assert!(is_below_floor(hosts.publish(&old, 1).await));
+            hosts.publish(&old, 2).await.map(drop)
+        });
+    }
+}
+
+// Bugs 940, 1347 and 1560. The folder may be a backup from before a later handover.
+#[test]
+fn a_spare_that_took_over_under_an_earlier_release_signs_only_if_the_validator_books() {
+    for books_slots in [false, true] {
+        run(async {
+            let hosts = Hosts::launch(1, books_slots).await?;
+            hosts.spare.shutdown().await;
+            let spare =
+                upgraded(&hosts, SPARE, &old_term(hosts.spare.spare_key().unwrap())).await?;
+            let refusal = PublishError::SpareWithoutBooking(Slot(1)).into();
+            assert_eq!(hosts.publish(&spare, 1).await.err(), (!books_slots).then_some(refusal));
+            Ok(())
+        });
+    }
+}
+
+// Bug 890.
+#[test]
+fn a_floor_that_is_too_high_does_not_spread_to_the_spare() {
+    run(async {
+        let hosts = Hosts::start(1).await?;
+        let Hosts { old, spare, .. } = &hosts;
+        old.allow_signing_from(Slot(1_000_000)).await?;
+        spare.take_over(&old.hand_over(&spare.bid().await?).await?).await?;
+        hosts.publish(spare, 1).await.map(drop)
+    });
 }
 
 #[test]
@@ -127,52 +306,10 @@ fn a_handover_ends_a_block_that_is_partly_signed_and_bars_its_slot() {
         let mut publisher = old.begin_block(Slot(3), None).await?;
         publisher.append(contents(400_000, 1)).await?;
         bytes.next().await?;
-        let term = spare.take_over(&old.hand_over(&spare.bid().await?).await?).await?;
-        assert_eq!((publisher.finish().await, term.floor), (STANDS_BY, Slot(4)));
-        Ok(())
-    });
-}
-
-#[test]
-fn a_handover_is_finished_after_both_hosts_have_restarted_and_the_ticket_is_lost() {
-    run(async {
-        let hosts = Hosts::start(1).await?;
-        hosts.publish(&hosts.old, 5).await?;
-        hosts.old.hand_over(&hosts.spare.bid().await?).await?;
-        let old = hosts.restart(&hosts.old, 0).await?;
-        let spare = hosts.restart(&hosts.spare, SPARE).await?;
-        let answer = old.hand_over(&spare.bid().await?).await?;
-        assert_eq!(spare.take_over(&answer).await, Err(TakeoverError::Interrupted.into()));
-        spare.force_take_over(&answer, Slot(0)).await?;
-        let other = start(config(&hosts.rig, SPARE + 1)).await?;
-        assert_eq!(old.hand_over(&other.bid().await?).await, Err(TakeoverError::StandsBy.into()));
-
-        let spare = hosts.restart(&spare, SPARE).await?;
-        spare.take_over(&answer).await?;
-        assert_eq!(hosts.publish(&spare, 6).await, Err(PublishError::NoSigningFloor.into()));
-        spare.allow_signing_from(Slot(0)).await?;
-        assert!(is_below_floor(hosts.publish(&spare, 4).await));
-        hosts.publish(&spare, 6).await.map(drop)
-    });
-}
-
-#[test]
-fn a_ticket_that_is_used_again_lets_nothing_be_signed() {
-    run(async {
-        let hosts = Hosts::start(1).await?;
-        let (spare, other) = (&hosts.spare, start(config(&hosts.rig, SPARE + 1)).await?);
-        let ticket = hosts.old.hand_over(&spare.bid().await?).await?;
-        spare.take_over(&ticket).await?;
-        let term = other.take_over(&spare.hand_over(&other.bid().await?).await?).await?;
-        assert_eq!(spare.take_over(&ticket).await, Err(TakeoverError::Overtaken(term).into()));
-
-        spare.shutdown().await;
-        std::fs::remove_dir_all(config(&hosts.rig, SPARE).data_dir).unwrap();
-        let wiped = start(config(&hosts.rig, SPARE)).await?;
-        assert_eq!(wiped.take_over(&ticket).await, Err(TakeoverError::Overtaken(term).into()));
-        let wiped = hosts.restart_on_new_disk(&wiped, SPARE).await?;
-        assert_eq!(wiped.take_over(&ticket).await, Err(TakeoverError::Lapsed.into()));
-        assert_eq!(wiped.status().await?.signing_floor, None);
+        spare.take_over(&old.hand_over(&spare.bid().await?).await?).await?;
+        assert_eq!(publisher.finish().await, STANDS_BY);
+        let refusal = hosts.refusal(spare, 3).await?;
+        assert!(matches!(refusal, Error::Publish(PublishError::NotBooked(..))), "{refusal}");
         Ok(())
     });
 }
@@ -191,28 +328,15 @@ fn a_bid_that_was_held_up_deposes_no_later_host() {
 }
 
 #[test]
-fn a_handover_is_refused_while_either_host_cannot_write_its_record_of_terms() {
-    run(async {
-        let hosts = Hosts::start(1).await?;
-        let Hosts { old, spare, rig, .. } = &hosts;
-        for index in [SPARE, 0] {
-            let in_the_way = config(rig, index).data_dir.with_added_extension("terms");
-            std::fs::write(&in_the_way, "").unwrap();
-            let refusal = old.hand_over(&spare.bid().await?).await.unwrap_err();
-            assert!(refusal.to_string().contains("Config::terms_dir"), "{refusal}");
-            assert!(!old.status().await?.stands_by);
-            std::fs::remove_file(in_the_way).unwrap();
-        }
-        spare.take_over(&old.hand_over(&spare.bid().await?).await?).await.map(drop)
-    });
-}
-
-#[test]
 fn a_takeover_that_could_not_work_is_refused_before_the_validator_is_disturbed() {
     run(async {
         let hosts = Hosts::start(1).await?;
         let (bid, bad) = (hosts.spare.bid().await?, Err(TakeoverError::BadTicket.into()));
-        assert_eq!(hosts.old.bid().await, Err(TakeoverError::NoSpareKey.into()));
+        let of_no_spare = hosts.old.bid().await?;
+        assert_eq!(
+            hosts.spare.hand_over(&of_no_spare).await,
+            Err(TakeoverError::NoSpareKey.into())
+        );
         assert_eq!(hosts.peer.hand_over(&bid).await, bad);
         assert_eq!(hosts.spare.hand_over(&bid).await, bad);
         for byte in 0..bid.0.len() {
@@ -238,10 +362,7 @@ fn a_takeover_that_could_not_work_is_refused_before_the_validator_is_disturbed()
         let mut other = config(&hosts.rig, SPARE + 1);
         other.spare_key = Some(key);
         assert!(matches!(Node::start(other), Err(StartError::SpareKeyInUse)));
-
-        let old = hosts.restart(&hosts.old, 0).await?;
-        assert_eq!(old.hand_over(&bid).await, Err(PublishError::NoSigningFloor.into()));
-        assert!(!old.status().await?.stands_by);
+        assert!(!hosts.old.status().await?.stands_by);
         Ok(())
     });
 }
@@ -276,7 +397,7 @@ impl Hosts {
 fn a_node_stops_signing_once_it_sees_a_block_of_its_own_slot_that_it_has_not_signed() {
     for lanes in [1, 2] {
         run(async {
-            let hosts = Hosts::start(lanes).await?;
+            let hosts = Hosts::unbooked(lanes).await?;
             hosts.old.open_slot(Slot(3), hosts.old.key()).await?;
             let copy = hosts.copy(false).await?;
             hosts.old.await_block(hosts.publish(&copy, 3).await?.id).await?;
@@ -289,7 +410,7 @@ fn a_node_stops_signing_once_it_sees_a_block_of_its_own_slot_that_it_has_not_sig
 #[test]
 fn a_node_stops_signing_once_it_sees_that_another_has_signed_the_same_slot() {
     run(async {
-        let hosts = Hosts::start(1).await?;
+        let hosts = Hosts::unbooked(1).await?;
         let copy = hosts.copy(false).await?;
         let mut publishers = Vec::new();
         for node in [&hosts.peer, &hosts.old, &copy] {
@@ -314,11 +435,25 @@ fn a_node_stops_signing_once_it_sees_that_another_has_signed_the_same_slot() {
 #[test]
 fn two_nodes_with_one_key_at_two_addresses_both_stop_before_either_has_signed() {
     run(async {
-        let hosts = Hosts::start(1).await?;
+        let hosts = Hosts::unbooked(1).await?;
         let copy = hosts.copy(true).await?;
         assert!(stop_of(&hosts.old).await?.ends_with(&copy.address().to_string()));
         assert!(stop_of(&copy).await?.ends_with(&hosts.old.address().to_string()));
         Ok(())
+    });
+}
+
+#[test]
+fn two_nodes_with_one_key_that_books_warn_of_each_other_and_the_one_that_is_left_signs() {
+    run(async {
+        let hosts = Hosts::start(1).await?;
+        let copy = hosts.copy(true).await?;
+        let names_copy = |it: &String| it.contains(&format!("key at {}", copy.address()));
+        while !hosts.old.status().await?.warnings.iter().any(names_copy) {
+            pause().await;
+        }
+        copy.shutdown().await;
+        hosts.publish(&hosts.old, 1).await.map(drop)
     });
 }
 
@@ -328,10 +463,8 @@ fn an_old_host_that_has_forgotten_its_handover_stands_by_and_its_successor_goes_
         let hosts = Hosts::start(1).await?;
         let Hosts { old, spare, .. } = &hosts;
         spare.take_over(&old.hand_over(&spare.bid().await?).await?).await?;
-        let old = hosts.restart_on_new_disk(old, 0).await?;
-        while !old.status().await?.stands_by {
-            pause().await;
-        }
+        let old = hosts.wipe(old, 0).await?;
+        until_standing_by(&old).await?;
         hosts.publish(spare, 1).await.map(drop)
     });
 }
@@ -355,22 +488,6 @@ fn the_blocks_of_its_earlier_process_or_host_do_not_stop_a_node() {
         spare.open_slot(Slot(4), spare.key()).await?;
         spare.await_block(second.id).await?;
         hosts.publish(spare, 5).await.map(drop)
-    });
-}
-
-// Bug 890.
-#[test]
-fn a_new_data_folder_removes_a_floor_that_a_term_has_set_too_high() {
-    run(async {
-        let hosts = Hosts::start(1).await?;
-        let Hosts { old, spare, rig, .. } = &hosts;
-        old.allow_signing_from(Slot(1_000_000)).await?;
-        spare.take_over(&old.hand_over(&spare.bid().await?).await?).await?;
-        spare.shutdown().await;
-        std::fs::remove_dir_all(config(rig, SPARE).data_dir).unwrap();
-        let spare = hosts.restart(&start(config(rig, SPARE)).await?, SPARE).await?;
-        spare.allow_signing_from(Slot(1)).await?;
-        hosts.publish(&spare, 1).await.map(drop)
     });
 }
 
@@ -403,7 +520,7 @@ fn a_follower_hears_a_host_by_whichever_of_its_two_keys_it_pins() {
 fn an_entry_that_lists_a_spare_key_has_no_effect_on_the_spare() {
     run(async {
         let mut rig = Rig::new(3);
-        rig.file.validators[SPARE].stake = 0;
+        (rig.file.validators[SPARE].stake, rig.file.validators[0].books_slots) = (0, true);
         (rig.file.schedule, rig.file.leaders) = (ScheduleKind::Consensus, Vec::new());
         let (old, peer) = (start(config(&rig, 0)).await?, start(config(&rig, 1)).await?);
         let hosts = Hosts { spare: start(config(&rig, SPARE)).await?, rig, old, peer };
@@ -414,174 +531,6 @@ fn an_entry_that_lists_a_spare_key_has_no_effect_on_the_spare() {
         old.allow_signing_from(Slot(0)).await?;
         spare.take_over(&old.hand_over(&spare.bid().await?).await?).await?;
         assert!(!hosts.restart(spare, SPARE).await?.status().await?.stands_by);
-        Ok(())
-    });
-}
-
-// Bug 870.
-#[test]
-fn a_host_that_has_signed_a_slot_of_the_far_future_does_not_hand_over_to_silence() {
-    run(async {
-        let mut rig = Rig::new(2);
-        rig.keys.push(generate_key());
-        (rig.file.slot_ms, rig.file.leaders) = (400, vec![rig.keys[0].public()]);
-        let mut fast = config(&rig, 0);
-        fast.clock_offset = Some(Box::new(|| 86_400_000));
-        let old = start(fast).await?;
-        old.allow_signing_from(Slot(0)).await?;
-        while old.publish(old.status().await?.next_leader_slots[0], None, "").await.is_err() {}
-        old.shutdown().await;
-
-        let (old, spare) = (start(config(&rig, 0)).await?, Node::start(config(&rig, SPARE)));
-        old.allow_signing_from(Slot(0)).await?;
-        let refusal = old.hand_over(&spare.unwrap().bid().await?).await.unwrap_err();
-        assert!(refusal.to_string().contains("--force"), "{refusal}");
-        assert!(!old.status().await?.stands_by);
-        Ok(())
-    });
-}
-
-// Bug 1349.
-#[test]
-fn a_forced_host_hands_over_to_a_spare_that_knows_a_higher_term_only_if_that_is_older() {
-    for is_forced_last in [true, false] {
-        run(async {
-            let hosts = Hosts::start(1).await?;
-            let Hosts { old, spare, rig, .. } = &hosts;
-            let third = start(config(rig, SPARE + 1)).await?;
-            let force = async |node: &Node| node.force_take_over(&node.bid().await?, Slot(0)).await;
-            old.shutdown().await;
-            if !is_forced_last {
-                force(&third).await?;
-                third.shutdown().await;
-            }
-            force(spare).await?;
-            let mut failback = config(rig, SPARE);
-            (failback.spare_key, failback.data_dir) =
-                (Some(generate_key()), rig.config(0).data_dir);
-            let first = start(failback).await?;
-            spare.hand_over(&first.bid().await?).await?;
-            first.shutdown().await;
-            if is_forced_last {
-                assert_eq!(force(&third).await?.number, 1);
-            }
-
-            let third = hosts.restart(&third, SPARE + 1).await?;
-            third.allow_signing_from(Slot(0)).await?;
-            let answer = third.hand_over(&spare.bid().await?).await;
-            match is_forced_last {
-                true => assert_eq!(spare.take_over(&answer?).await?.number, 3),
-                false => assert_eq!(answer, Err(TakeoverError::Outdated(2).into())),
-            }
-            Ok(())
-        });
-    }
-}
-
-/// Whether a host that is forced in term 1 hands over to a spare that knew of term 2 before, and whose files get a `change`.
-async fn hands_over_after(change: fn(&Rig, Term)) -> Result<bool, Error> {
-    let Hosts { rig, old, peer: _peer, spare } = Hosts::start(1).await?;
-    spare.take_over(&old.hand_over(&spare.bid().await?).await?).await?;
-    old.shutdown().await;
-    let mut failback = config(&rig, SPARE);
-    (failback.spare_key, failback.data_dir) = (Some(generate_key()), rig.config(0).data_dir);
-    let first = start(failback).await?;
-    let term = first.take_over(&spare.hand_over(&first.bid().await?).await?).await?;
-    // This returns once the data folder has the term too.
-    spare.allow_signing_from(Slot(1)).await?;
-    first.shutdown().await;
-    spare.shutdown().await;
-    change(&rig, term);
-    let (spare, third) = (start(config(&rig, SPARE)).await?, start(config(&rig, SPARE + 1)).await?);
-    third.force_take_over(&third.bid().await?, Slot(0)).await?;
-    Ok(third.hand_over(&spare.bid().await?).await.is_ok())
-}
-
-fn lose_record(rig: &Rig) {
-    std::fs::remove_dir_all(rig.config(SPARE).data_dir.with_added_extension("terms")).unwrap();
-}
-
-// Bug 1528.
-#[test]
-fn a_forced_host_hands_over_to_a_spare_whose_record_of_an_older_term_is_moved_or_lost() {
-    fn move_record(rig: &Rig, _: Term) {
-        let dir = rig.config(SPARE).data_dir.with_added_extension("terms");
-        for path in Vec::from_iter(dir.read_dir().unwrap().map(|it| it.unwrap().path())) {
-            let copy = rig.folder.path().join("copy");
-            std::fs::copy(&path, &copy).and_then(|_| std::fs::rename(copy, path)).unwrap();
-        }
-    }
-    for change in [move_record, |rig: &Rig, _| lose_record(rig)] {
-        run(async { hands_over_after(change).await.map(|it| assert!(it)) });
-    }
-}
-
-// The rest of bug 1528.
-#[test]
-#[should_panic(expected = "the handover is refused")]
-fn a_forced_host_hands_over_to_a_spare_whose_older_term_an_earlier_release_has_stored() {
-    let forget_time = |rig: &Rig, term| {
-        lose_record(rig);
-        let instructions = Instructions { term: Some(term), ..Instructions::default() };
-        store(rig, SPARE, &[Write::Instructions(instructions)]);
-    };
-    run(async {
-        hands_over_after(forget_time).await.map(|it| assert!(it, "the handover is refused"))
-    });
-}
-
-// Bugs 1347 and 1560.
-#[test]
-fn a_term_from_a_release_that_kept_no_record_does_not_count_in_a_restored_folder() {
-    for (option, is_written) in [("-a", false), ("-r", false), ("-r", true), ("-rT", false)] {
-        run(async {
-            let Hosts { old, spare, rig, peer: _peer } = Hosts::start(1).await?;
-            let term = Term { number: 1, holder: spare.spare_key().unwrap(), floor: Slot(0) };
-            old.shutdown().await;
-            spare.shutdown().await;
-            let instructions = Instructions { term: Some(term), ..Instructions::default() };
-            store(&rig, SPARE, &[Write::Instructions(instructions.clone())]);
-            let (folder, backup) =
-                (&config(&rig, SPARE).data_dir, rig.folder.path().join("backup"));
-            std::fs::rename(folder, &backup).unwrap();
-            let copy = |options: &[&str]| {
-                let copied =
-                    std::process::Command::new("cp").args(options).args([&backup, folder]).status();
-                assert!(copied.unwrap().success());
-            };
-            // A parallel copy may make all files before it fills any. Their times move only with the kernel's tick.
-            if option == "-rT" {
-                copy(&["-r", "--attributes-only"]);
-                std::thread::sleep(std::time::Duration::from_millis(50));
-            }
-            copy(&[option]);
-            // Bug 1522. Whatever writes to the folder first must not make it look like the original.
-            if is_written {
-                assert!(kestrel_node::mark_if_copied(folder));
-                store(&rig, SPARE, &[Write::Instructions(instructions)]);
-            }
-            for _ in 0..2 {
-                let spare = start(config(&rig, SPARE)).await?;
-                assert!(spare.status().await?.stands_by, "after cp {option}");
-                spare.shutdown().await;
-            }
-            Ok(())
-        });
-    }
-}
-
-// The rest of bug 1103.
-#[test]
-#[should_panic(expected = "the other validator stands by")]
-fn a_validator_does_not_go_by_another_validators_term_that_an_earlier_release_has_stored() {
-    run(async {
-        let hosts = Hosts::start(1).await?;
-        let term = Term { number: 1, holder: hosts.spare.spare_key().unwrap(), floor: Slot(0) };
-        hosts.peer.shutdown().await;
-        let instructions = Instructions { term: Some(term), ..Instructions::default() };
-        store(&hosts.rig, 1, &[Write::Instructions(instructions)]);
-        let peer = start(config(&hosts.rig, 1)).await?;
-        assert!(!peer.status().await?.stands_by, "the other validator stands by");
         Ok(())
     });
 }
@@ -624,7 +573,7 @@ fn a_takeover_that_cannot_be_saved_says_that_the_node_is_the_validator_all_the_s
         IS_FULL.store(true, SeqCst);
         let failure = spare.take_over(&answer).await.unwrap_err().to_string();
         assert!(!spare.status().await?.stands_by);
-        assert!(failure.contains("has become the validator, in term 1"), "{failure}");
+        assert!(failure.contains("has become the validator, in term"), "{failure}");
         IS_FULL.store(false, SeqCst);
         while spare.take_over(&answer).await.is_err() {
             pause().await;
@@ -633,27 +582,41 @@ fn a_takeover_that_cannot_be_saved_says_that_the_node_is_the_validator_all_the_s
     });
 }
 
+/// Whether a node that has only the validator's transport key makes the validator stop signing.
+async fn thief_stops_validator(books_slots: bool) -> Result<bool, Error> {
+    let (mut rig, transport_key) = (Rig::new(2), generate_key());
+    rig.keys.push(generate_key());
+    rig.file.validators[0].transport_key = Some(transport_key.public());
+    rig.file.validators[0].books_slots = books_slots;
+    let [mut own, mut stolen] = [0, SPARE].map(|index| config(&rig, index));
+    (own.key, stolen.key, stolen.spare_key) = (transport_key.clone(), transport_key, None);
+    own.signer = Some(std::sync::Arc::new(rig.keys[0].clone()));
+    stolen.signer = Some(std::sync::Arc::new(Keyless(rig.keys[0].public())));
+    let [own, _peer, thief] = [own, config(&rig, 1), stolen].map(|it| Node::start(it).unwrap());
+    // The thief of a key that books can also take over, with no signing key.
+    if books_slots {
+        thief.force_take_over(&thief.bid().await?, Slot(0)).await?;
+    }
+    while !books_slots && thief.status().await?.signer_fault.is_none() {
+        pause().await;
+    }
+    for _ in 0..2000 {
+        let status = own.status().await?;
+        if status.signer_fault.is_some() || status.stands_by {
+            return Ok(true);
+        }
+        pause().await;
+    }
+    Ok(false)
+}
+
 // Bug 735.
 #[test]
 #[should_panic(expected = "the thief has stopped the validator")]
 fn a_holder_of_only_the_transport_key_does_not_stop_the_validator() {
     run(async {
-        let (mut rig, transport_key) = (Rig::new(2), generate_key());
-        rig.keys.push(generate_key());
-        rig.file.validators[0].transport_key = Some(transport_key.public());
-        let [mut own, mut stolen] = [0, SPARE].map(|index| config(&rig, index));
-        (own.key, stolen.key, stolen.spare_key) = (transport_key.clone(), transport_key, None);
-        own.signer = Some(std::sync::Arc::new(rig.keys[0].clone()));
-        stolen.signer = Some(std::sync::Arc::new(Keyless(rig.keys[0].public())));
-        let [own, _peer, thief] = [own, config(&rig, 1), stolen].map(|it| Node::start(it).unwrap());
-        while thief.status().await?.signer_fault.is_none() {
-            pause().await;
-        }
-        for _ in 0..2000 {
-            let fault = own.status().await?.signer_fault;
-            assert_eq!(fault, None, "the thief has stopped the validator");
-            pause().await;
-        }
+        let stops = thief_stops_validator(false).await? && thief_stops_validator(true).await?;
+        assert!(!stops, "the thief has stopped the validator");
         Ok(())
     });
 }
@@ -667,71 +630,4 @@ impl kestrel_node::Signer for Keyless {
     }
 
     fn sign(&self, _: kestrel_node::PendingSignature) {}
-}
-
-// Bug 941.
-#[test]
-fn a_start_records_a_handover_that_only_the_data_folder_has() {
-    run(async {
-        let hosts = Hosts::start(1).await?;
-        let Hosts { old, spare, rig, .. } = &hosts;
-        old.hand_over(&spare.bid().await?).await?;
-        old.shutdown().await;
-        let folder = config(rig, 0).data_dir;
-        for lost in [folder.with_added_extension("terms"), folder] {
-            std::fs::remove_dir_all(lost).unwrap();
-            let old = start(config(rig, 0)).await?;
-            assert!(old.status().await?.stands_by);
-            old.shutdown().await;
-        }
-        Ok(())
-    });
-}
-
-// Bugs 940 and 951.
-#[test]
-fn a_term_from_a_release_that_kept_no_record_counts_until_its_new_record_is_lost() {
-    run(async {
-        let hosts = Hosts::start(1).await?;
-        let Hosts { old, spare, rig, .. } = &hosts;
-        let term = Term { number: 1, holder: spare.spare_key().unwrap(), floor: Slot(0) };
-        old.shutdown().await;
-        spare.shutdown().await;
-        let folder = config(rig, SPARE).data_dir;
-        let instructions = Instructions { term: Some(term), ..Instructions::default() };
-        store(rig, SPARE, &[Write::Instructions(instructions)]);
-        let spare = start(config(rig, SPARE)).await?;
-        assert!(!spare.status().await?.stands_by);
-        // No host signs without this call, which returns once the log knows of the record.
-        spare.allow_signing_from(Slot(0)).await?;
-        std::fs::remove_dir_all(folder.with_added_extension("terms")).unwrap();
-        assert!(hosts.restart(&spare, SPARE).await?.status().await?.stands_by);
-        Ok(())
-    });
-}
-
-/// Whether a handover whose answer was lost can be completed after another spare was forced to take over.
-async fn outlives_force(asks_first: bool) -> Result<bool, Error> {
-    let hosts = Hosts::start(1).await?;
-    let (Hosts { old, spare, .. }, other) = (&hosts, start(config(&hosts.rig, SPARE + 1)).await?);
-    old.hand_over(&spare.bid().await?).await?;
-    let bid = other.bid().await?;
-    if asks_first {
-        assert_eq!(old.hand_over(&bid).await, Err(TakeoverError::StandsBy.into()));
-    }
-    other.force_take_over(&bid, Slot(1)).await?;
-    let answer = hosts.restart(old, 0).await?.hand_over(&spare.bid().await?).await?;
-    Ok(spare.take_over(&answer).await.is_ok())
-}
-
-// Bug 944.
-#[test]
-fn an_interrupted_handover_lapses_once_another_spare_has_asked() {
-    run(async { outlives_force(true).await.map(|it| assert!(!it)) });
-}
-
-// Bug 893.
-#[test]
-fn an_interrupted_handover_lapses_with_a_forced_takeover_of_which_neither_host_has_heard() {
-    run(async { outlives_force(false).await.map(|it| assert!(!it, "two hosts")) });
 }

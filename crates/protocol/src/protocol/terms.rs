@@ -1,6 +1,6 @@
 //! The calls by which a spare becomes the validator, and the validator a spare.
 
-use kestrel_ledger::io::storage::{Term, TermNotes};
+use kestrel_ledger::io::storage::Term;
 use kestrel_link::cluster::auth::NodeKeys;
 use kestrel_link::time::Time;
 use kestrel_shred::PublicKey;
@@ -18,24 +18,10 @@ impl Protocol {
         self.link.env.term = 0;
     }
 
-    /// Stores a term, and raises the floor to the term's. A process that has no floor still needs one.
-    /// `has_record` says whether the host has the term outside its data folder too.
-    pub fn record_term(
-        &mut self,
-        term: Option<Term>,
-        has_record: bool,
-        validator: Option<PublicKey>,
-        notes: TermNotes,
-    ) {
-        self.link.env.term = term.map_or(0, |it| it.number);
-        self.ledger.record_term(
-            &self.link,
-            &mut self.broadcast,
-            term,
-            has_record,
-            validator,
-            notes,
-        );
+    /// Stores the latest term of `validator`, and goes by it.
+    pub fn record_term(&mut self, term: Term, validator: PublicKey) {
+        self.link.env.term = term.number;
+        self.ledger.record_term(term, validator);
         self.take_outputs();
     }
 

@@ -126,7 +126,7 @@ impl Merger {
         let mut state = self.reader.shared.state.lock();
         let is_wanted = match &record {
             Record::Instructions(other) => {
-                // A term may name no validator, and the copy may be another's. Each host has its own record of terms.
+                // A term may name no validator, and the copy may be another's.
                 let floor =
                     Instructions { signing_floor: other.signing_floor, ..Instructions::default() };
                 state.instructions = with_limits_of(&state.instructions, &floor);
@@ -259,15 +259,14 @@ fn walk(
 fn with_limits_of(instructions: &Instructions, other: &Instructions) -> Arc<Instructions> {
     let signing_floor = instructions.signing_floor.max(other.signing_floor);
     let term = other.term.into_iter().chain(instructions.term).max_by_key(|term| term.number);
-    let term_has_record = instructions.term_has_record || other.term_has_record;
-    let is_own = term == instructions.term && (term.is_some() || instructions.term_has_record);
-    let &Instructions { term_of, term_notes, .. } = if is_own { instructions } else { other };
+    let has_seen_takeover = instructions.has_seen_takeover || other.has_seen_takeover;
+    let is_own = term == instructions.term && (term.is_some() || instructions.has_seen_takeover);
+    let term_of = if is_own { instructions.term_of } else { other.term_of };
     Arc::new(Instructions {
         signing_floor,
         term,
-        term_has_record,
+        has_seen_takeover,
         term_of,
-        term_notes,
         ..instructions.clone()
     })
 }

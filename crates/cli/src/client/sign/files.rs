@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use kestrel_node::{replace_stamped, stamp_of, sync_name};
-use kestrel_shred::{PublicKey, Slot};
+use kestrel_shred::Slot;
 
 use super::entry::{Author, Entry};
 
@@ -24,36 +24,10 @@ pub(super) struct SharedRecord(pub(super) PathBuf);
 impl SharedRecord {
     /// Keeps the other signers from writing, until the file that this returns is dropped.
     pub(super) fn lock(&self) -> Result<File> {
-        let file = self.lock_file("lock")?;
+        let path = self.0.with_added_extension("lock");
+        let file = File::options().read(true).append(true).create(true).open(&path);
+        let file = file.with_context(|| name(&path))?;
         lock(&file, &self.0).map(|()| file)
-    }
-
-    /// Shows the other signers that this one runs, until the file that this returns is dropped.
-    /// Also returns whether another is running. The caller holds the lock.
-    pub(super) fn attend(&self) -> Result<(File, bool)> {
-        self.attend_as("running")
-    }
-
-    /// The same, among the signers that serve the host with this spare key.
-    pub(super) fn attend_for(&self, host: Option<PublicKey>) -> Result<(File, bool)> {
-        self.attend_as(&host.map_or("serving".into(), |it| format!("serving-{it}")))
-    }
-
-    fn attend_as(&self, role: &str) -> Result<(File, bool)> {
-        let file = self.lock_file(role)?;
-        let is_attended = matches!(file.try_lock(), Err(TryLockError::WouldBlock));
-        file.unlock().and_then(|()| file.lock_shared()).with_context(|| name(&self.0))?;
-        Ok((file, is_attended))
-    }
-
-    fn lock_file(&self, extension: &str) -> Result<File> {
-        let path = self.0.with_added_extension(extension);
-        File::options()
-            .read(true)
-            .append(true)
-            .create(true)
-            .open(&path)
-            .with_context(|| name(&path))
     }
 
     pub(super) fn read(&self) -> Result<Option<(Entry, Author)>> {

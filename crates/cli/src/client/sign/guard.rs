@@ -30,17 +30,12 @@ impl Guard {
         Self { cluster, lanes, key, forgotten: records.highest(), records, latest: BTreeMap::new() }
     }
 
-    /// Counts `request` as signed, on disk if need be, or says why it must not be signed for the `host` with that spare key.
-    pub(super) fn admit_for(
-        &mut self,
-        request: &SignRequest,
-        host: Option<PublicKey>,
-    ) -> Result<()> {
+    /// Counts `request` as signed, on disk if need be, or says why it must not be signed.
+    pub(super) fn admit(&mut self, request: &SignRequest) -> Result<()> {
         let SignRequest { cluster, header } = *request;
         let (slot, number) = (self.lanes.slot_of(header.slot), header.number);
         ensure!(cluster == self.cluster, "the request is for another cluster, {cluster}");
         ensure!(header.signer == self.key, "the request is for another key, {}", header.signer);
-        self.records.read()?.check_host(host)?;
         self.check_not_forgotten(slot)?;
         let continues = |latest: &Header| {
             latest.slot == header.slot
@@ -52,7 +47,7 @@ impl Guard {
             "set {number} does not continue what has been signed of slot {slot}"
         );
         if number == 0 {
-            self.forgotten = self.forgotten.max(self.records.claim(slot, host)?);
+            self.forgotten = self.forgotten.max(self.records.claim(slot)?);
             self.check_not_forgotten(slot)?;
         }
         self.latest.insert(slot, header);
@@ -72,7 +67,6 @@ impl Guard {
 mod tests {
     use std::fs;
 
-    use kestrel_node::Term;
     use kestrel_shred::{CodingRule, UnsignedShredder};
     use tempfile::TempDir;
 
@@ -81,22 +75,6 @@ mod tests {
 
     const CLUSTER: ClusterId = ClusterId([1; 32]);
     const KEY: PublicKey = PublicKey([2; 32]);
-
-    impl Guard {
-        fn admit(&mut self, request: &SignRequest) -> Result<()> {
-            self.admit_for(request, None)
-        }
-    }
-
-    impl Records {
-        fn begin_term(&self, claim: Term) -> Result<Term> {
-            self.update(|entry| entry.begin_term(claim, true))
-        }
-    }
-
-    fn claim(number: u64, host: u8, floor: u64) -> Term {
-        Term { number, holder: PublicKey([host; 32]), floor: Slot(floor) }
-    }
 
     /// The requests for a block of three sets, whose bytes are all `fill`.
     fn block(slot: u64, fill: u8) -> [SignRequest; 3] {
@@ -206,39 +184,12 @@ mod tests {
     }
 
     #[test]
-    fn a_term_fences_the_old_host_in_mid_block_and_after_a_restart() {
-        let (folder, spare) = (folder_with_a_new_key(), Some(PublicKey([5; 32])));
-        let (mut old, mut new) = (open(&folder).unwrap(), open_with(&folder, "key", "b").unwrap());
-        old.admit(&block(7, 1)[0]).unwrap();
-        assert_eq!(new.records.begin_term(claim(1, 5, 0)).unwrap(), claim(1, 5, 8));
-        assert!(old.admit(&block(7, 1)[1]).is_err());
-        drop(old);
-        let mut old = open(&folder).unwrap();
-        assert!(old.admit(&block(9, 1)[0]).is_err());
-        assert_eq!(old.records.read().unwrap().latest_term(), Some(claim(1, 5, 8)));
-        assert!(new.admit_for(&block(7, 2)[0], spare).is_err());
-        new.admit_for(&block(8, 2)[0], spare).expect("a refused request spends no slot");
-    }
-
-    #[test]
-    fn a_claim_that_was_held_up_does_not_undo_a_later_one() {
+    fn no_slot_is_begun_while_the_shared_record_is_garbled() {
         let folder = folder_with_a_new_key();
-        let records = &open(&folder).unwrap().records;
-        let claims = [(1, 5), (1, 6), (1, 5), (2, 6), (1, 5), (2, 5)];
-        let granted =
-            claims.map(|(number, host)| records.begin_term(claim(number, host, 0)).is_ok());
-        assert_eq!(granted, [true, false, true, true, false, false]);
-    }
-
-    #[test]
-    fn nothing_is_signed_below_a_claims_floor_or_while_the_term_is_garbled() {
-        let (folder, spare) = (folder_with_a_new_key(), Some(PublicKey([5; 32])));
         let mut guard = open(&folder).unwrap();
-        guard.records.begin_term(claim(1, 5, 20)).unwrap();
-        assert!(guard.admit_for(&block(19, 1)[0], spare).is_err());
-        guard.admit_for(&block(20, 1)[0], spare).unwrap();
+        guard.admit(&block(20, 1)[0]).unwrap();
         fs::write(folder.path().join(format!("key.slots/{KEY}/{CLUSTER}")), "").unwrap();
-        assert!([None, spare].iter().all(|&host| guard.admit_for(&block(21, 1)[0], host).is_err()));
+        assert!(guard.admit(&block(21, 1)[0]).is_err());
     }
 
     #[test]

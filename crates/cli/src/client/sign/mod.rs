@@ -12,13 +12,12 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result, ensure};
-use kestrel_api::client::{NodeStatus, SignRequests, SignerTask};
+use anyhow::{Result, ensure};
+use kestrel_api::client::NodeStatus;
 use kestrel_api::{Client, Code, Status};
 use kestrel_node::{ClusterId, SecretKey, read_key_file};
 use tokio::signal::unix::{SignalKind, signal};
 
-use self::entry::Entry;
 use self::guard::Guard;
 use self::records::{Records, default_record};
 pub use self::records::{migrate_record, note_new_key, note_use_in_node};
@@ -31,8 +30,7 @@ use crate::log_queue::LogQueue;
 /// The signer connects again whenever the node restarts. It keeps its own guard against signing two
 /// versions of a slot, so a node that has been broken into cannot make the validator equivocate.
 ///
-/// For a hot spare, run a second signer of the same key file, with a --record of its own. After
-/// `kestrel take-over`, both sign only for the host that has taken over.
+/// For a hot spare, run a second signer: on a copy of the key, or on the same key file with a --record of its own.
 #[derive(clap::Args)]
 pub struct Args {
     /// The file with the validator's signing key.
@@ -52,9 +50,6 @@ pub struct Args {
 }
 
 const RECONNECT_AFTER: Duration = Duration::from_millis(200);
-
-/// How often the signer looks whether another host has taken over, to tell its node. No signature relies on this.
-const LOOK_FOR_TERM_EVERY: Duration = Duration::from_millis(50);
 
 /// What outlasts a connection.
 struct Life {
@@ -81,31 +76,15 @@ pub async fn run(args: Args) -> Outcome {
     let mut life = Life { started, has_connected: false, complaint: String::new(), log };
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
-    // `nohup` has it ignored, and to catch it would undo that.
-    let hangup = if is_ignored(libc::SIGHUP) { None } else { Some(signal(SignalKind::hangup())?) };
     let ended = tokio::select! {
         error = keep_serving(&args, &key, &mut guard, &mut life) => Err(error),
         _ = terminate.recv() => Ok(ExitCode::SUCCESS),
         _ = interrupt.recv() => Ok(ExitCode::SUCCESS),
-        Some(()) = async { hangup?.recv().await } => Ok(ExitCode::SUCCESS),
     };
-    let left = guard.records.leave().context(
-        "the signer cannot note that it has stopped; stop the key's other signers before the key moves",
-    );
-    match (life.log.drain(), left.and(ended)) {
+    match (life.log.drain(), ended) {
         // Printing the error would block for as long as standard error does.
         (false, Err(_)) => Ok(ExitCode::FAILURE),
         (_, outcome) => outcome,
-    }
-}
-
-#[allow(unsafe_code, reason = "no safe wrapper reads a signal's action")]
-fn is_ignored(signal: libc::c_int) -> bool {
-    // SAFETY: zeros are a valid action, and without a new one the call only writes the present one there.
-    unsafe {
-        let mut action: libc::sigaction = std::mem::zeroed();
-        libc::sigaction(signal, std::ptr::null(), &mut action);
-        action.sa_sigaction == libc::SIG_IGN
     }
 }
 
@@ -176,70 +155,31 @@ async fn serve(
     let is_returning =
         life.has_connected || life.started.elapsed().is_ok_and(|it| it >= RECONNECT_AFTER);
     let (public, started) = (key.public(), life.started);
-    let meet = |entry: &mut Entry| {
-        // The node refuses a signer of another key.
-        if status.key == public {
-            entry.meet_node(status.term, !status.stands_by);
-        }
-        Ok((entry.term, entry.report_for(status.term)))
-    };
-    let (mut told, report) =
-        guard.records.update(meet).map_err(|error| Status::unavailable(format!("{error:#}")))?;
-    if status.key == public && !status.stands_by {
-        guard.records.note_served(status.term.map(|it| it.holder));
-    }
-    let mut requests = match guard.records.is_shared() {
-        true => client.sign_in_terms(public, started, is_returning, report).await?,
-        false => client.sign_since(public, started, is_returning).await?,
-    };
+    check_old_takeover(&guard.records, &status)
+        .map_err(|error| Status::unavailable(format!("{error:#}")))?;
+    let mut requests = client.sign_since(public, started, is_returning).await?;
     life.log(format!("signing as {public}"));
     life.has_connected = true;
     life.complaint.clear();
     loop {
-        if let Ok(task) = tokio::time::timeout(LOOK_FOR_TERM_EVERY, requests.next_task()).await {
-            answer(task?, &requests, key, guard, life).await;
-        }
-        if let Ok(entry) = guard.records.read()
-            && entry.term != told
-            && let Ok(Some(term)) = guard.records.update(|entry| Ok(entry.latest_term()))
-        {
-            life.log(format!("term {} has begun, for the host {}", term.number, term.holder));
-            requests.report_term(term).await;
-            told = Some((term.number, term.holder));
-        }
+        let request = requests.next().await?;
+        let answer = guard.admit(&request).map(|()| key.sign(&request.message())).map_err(|why| {
+            life.log(format!("refused: {why:#}"));
+            format!("{why:#}")
+        });
+        requests.answer(&request, answer).await;
     }
 }
 
-async fn answer(
-    task: SignerTask,
-    requests: &SignRequests,
-    key: &SecretKey,
-    guard: &mut Guard,
-    life: &mut Life,
-) {
-    let refuse = |why: anyhow::Error| {
-        life.log(format!("refused: {why:#}"));
-        format!("{why:#}")
-    };
-    match task {
-        SignerTask::Sign(request, host) => {
-            let answer = guard.admit_for(&request, host).map(|()| key.sign(&request.message()));
-            requests.answer(&request, answer.map_err(refuse)).await;
-        }
-        SignerTask::Claim(begun) if requests.is_from_old_host() => {
-            let term = guard.records.update(|entry| {
-                entry.meet_node(Some(begun), false);
-                Ok(begun)
-            });
-            requests.answer_claim(term.map_err(refuse)).await;
-        }
-        SignerTask::Claim(claim) => {
-            let has_stopped = requests.old_host_has_stopped();
-            let term = guard.records.update(|entry| entry.begin_term(claim, has_stopped));
-            if term.is_ok() {
-                guard.records.note_served(Some(claim.holder));
-            }
-            requests.answer_claim(term.map_err(refuse)).await;
-        }
-    }
+/// A host that was replaced under an earlier release may have been stopped by nothing but its signer. It stays
+/// stopped until bookings guard the key, or the operator has made it the validator again.
+fn check_old_takeover(records: &Records, node: &NodeStatus) -> Result<()> {
+    let Some((number, _)) = records.read()?.term else { return Ok(()) };
+    ensure!(
+        node.books_slots || node.term.is_some_and(|it| it.holder == node.key),
+        "the key's record shows a takeover, in term {number}, and the validator does not book its slots; \
+         upgrade the node, and set `books_slots = true` in its entry of an epoch; or stop its other hosts for \
+         good, start this one without `spare_key_file`, and run `kestrel take-over --force --floor SLOT`"
+    );
+    Ok(())
 }

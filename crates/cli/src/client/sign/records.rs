@@ -1,4 +1,4 @@
-//! The highest slot that a key has signed, and its term, on disk.
+//! The highest slot that a key has signed, on disk.
 //!
 //! A signer has a *record* of its own, and the key file has one for each cluster in the directory
 //! `KEY_FILE.slots/PUBLIC_KEY`, which all its signers share. Only `kestrel keygen` and `kestrel init` make
@@ -123,9 +123,6 @@ pub(super) struct Records {
     own: OwnRecord,
     /// Absent if the key is kept where nothing can be written.
     shared: Option<SharedRecord>,
-    _attendance: Option<File>,
-    /// The spare key of the host that this signer has served as the validator, and the lock that shows that.
-    served: Option<(Option<PublicKey>, Option<File>)>,
     /// What this signer last read or wrote.
     highest: Option<Slot>,
 }
@@ -168,14 +165,11 @@ impl Records {
         );
         let note = UnusedNote::within(&dir);
         let joined = join(&shared, own_entry, || note.word_on(cluster));
-        let (shared, _attendance, highest) = match (joined, own_entry) {
+        let (shared, highest) = match (joined, own_entry) {
             (Err(error), Some(own)) if is_read_only(&error) && !shared.0.try_exists()? => {
-                (None, None, unless_copied(own, own_path)?.highest)
+                (None, unless_copied(own, own_path)?.highest)
             }
-            (joined, _) => {
-                let (entry, attendance) = joined?;
-                (Some(shared), Some(attendance), entry.highest)
-            }
+            (joined, _) => (Some(shared), joined?.highest),
         };
         note.withdraw(cluster).with_context(|| {
             let note = name(note.path());
@@ -183,63 +177,31 @@ impl Records {
         })?;
         let own = own.map_or_else(|| OwnRecord::create(own_path, highest), Ok)?;
         own.write(highest)?;
-        Ok(Self { own, shared, _attendance, served: None, highest })
+        Ok(Self { own, shared, highest })
     }
 
     pub(super) fn highest(&self) -> Option<Slot> {
         self.highest
     }
 
-    /// Durably counts `slot` as signed for `host`. If another signer of the key file has signed since the last
+    /// Durably counts `slot` as signed. If another signer of the key file has signed since the last
     /// call, this returns the highest slot of theirs, and only later ones are this signer's to sign.
-    pub(super) fn claim(&mut self, slot: Slot, host: Option<PublicKey>) -> Result<Option<Slot>> {
-        let (others, highest) = self.update(|entry| {
-            entry.check_host(host)?;
-            let others = entry.highest.filter(|_| entry.highest > self.highest);
-            entry.highest = entry.highest.max(self.highest).max(Some(slot));
-            entry.note_served();
-            if self.is_shared() && entry.highest > self.highest {
-                self.own.write(entry.highest)?;
+    pub(super) fn claim(&mut self, slot: Slot) -> Result<Option<Slot>> {
+        let _lock = self.shared.as_ref().map(SharedRecord::lock).transpose()?;
+        let entry = self.read()?;
+        let others = entry.highest.filter(|_| entry.highest > self.highest);
+        let highest = entry.highest.max(self.highest).max(Some(slot));
+        if let Some(shared) = &self.shared {
+            if highest > self.highest {
+                self.own.write(highest)?;
             }
-            Ok((others, entry.highest))
-        })?;
-        if !self.is_shared() && highest > self.highest {
+            // Even an entry that is unchanged may not be durable, if its writer failed or was killed.
+            shared.write(Entry { highest, ..entry })?;
+        } else if highest > self.highest {
             self.own.replace(highest)?;
         }
         self.highest = highest;
-        self.note_served(host);
         Ok(others)
-    }
-
-    /// Notes that this signer's node is the validator, and has this spare key.
-    pub(super) fn note_served(&mut self, host: Option<PublicKey>) {
-        if self.served.as_ref().is_none_or(|it| it.0 != host) {
-            // Without the lock another signer takes this one for absent, which at worst has a takeover refused.
-            let attend = |it: &SharedRecord| it.lock().and_then(|_lock| it.attend_for(host)).ok();
-            self.served = Some((host, self.shared.as_ref().and_then(attend).map(|it| it.0)));
-        }
-    }
-
-    /// Ends the record's power to fence if this is the validator's last signer, since the next may use another copy of the key.
-    pub(super) fn leave(self) -> Result<()> {
-        let (Some(shared), Some((host, attendance))) = (&self.shared, &self.served) else {
-            return Ok(());
-        };
-        // A record that has been moved away fences nobody here.
-        if !shared.0.try_exists()? {
-            return Ok(());
-        }
-        self.update(|entry| {
-            attendance.iter().try_for_each(File::unlock)?;
-            let is_relieved = shared.attend_for(*host).is_ok_and(|(_, is_attended)| is_attended);
-            entry.has_served &= is_relieved || entry.check_host(*host).is_err();
-            Ok(())
-        })
-    }
-
-    /// Whether other signers of the key file would hear of a term that this one begins.
-    pub(super) fn is_shared(&self) -> bool {
-        self.shared.is_some()
     }
 
     /// What the key's record says at this moment.
@@ -255,26 +217,16 @@ impl Records {
         })?;
         unless_copied(found, &shared.0)
     }
-
-    /// Durably makes a `change` to the shared record, while the other signers of the key file wait.
-    pub(super) fn update<T>(&self, change: impl FnOnce(&mut Entry) -> Result<T>) -> Result<T> {
-        let _lock = self.shared.as_ref().map(SharedRecord::lock).transpose()?;
-        let mut entry = self.read()?;
-        let outcome = change(&mut entry)?;
-        // Even an entry that is unchanged may not be durable, if its writer failed or was killed.
-        self.shared.iter().try_for_each(|shared| shared.write(entry))?;
-        Ok(outcome)
-    }
 }
 
-/// Brings the shared record up to a starting signer's `own`, stamps it, and [attends](SharedRecord::attend) it.
+/// Brings the shared record up to a starting signer's `own`, and stamps it.
 fn join(
     shared: &SharedRecord,
     own: Option<(Entry, Author)>,
     read_note: impl FnOnce() -> Result<Word>,
-) -> Result<(Entry, File)> {
+) -> Result<Entry> {
     let _lock = shared.lock()?;
-    // What a signer has written to its own record lacks the other signers' slots, and the term.
+    // What a signer has written to its own record lacks the other signers' slots.
     let found = match shared.read()?.or(own.filter(|it| it.1 != Author::Signer)) {
         Some(found) => found,
         None => match read_note()? {
@@ -285,10 +237,8 @@ fn join(
         },
     };
     let mut entry = unless_copied(found, &shared.0)?;
-    let (attendance, was_attended) = shared.attend()?;
-    entry.has_served &= was_attended;
     entry.highest = entry.highest.max(own.and_then(|it| it.0.highest));
-    // The last release kept the term in a file of its own.
+    // An earlier release kept the term in a file of its own.
     let term_file = shared.0.with_added_extension("term");
     if let Some(line) =
         if_found(fs::read_to_string(&term_file)).with_context(|| name(&term_file))?
@@ -305,7 +255,7 @@ fn join(
     shared.write(entry)?;
     sync_name(&shared.0).with_context(|| name(&shared.0))?;
     if_found(fs::remove_file(&term_file)).with_context(|| name(&term_file))?;
-    Ok((entry, attendance))
+    Ok(entry)
 }
 
 fn unless_copied((entry, author): (Entry, Author), path: &Path) -> Result<Entry> {
@@ -378,7 +328,7 @@ mod tests {
             })
         };
         hold_briefly();
-        assert_eq!(first.claim(Slot(7), None).unwrap(), None);
+        assert_eq!(first.claim(Slot(7)).unwrap(), None);
         hold_briefly();
         assert_eq!(open("second").unwrap().highest(), Some(Slot(7)));
         assert!(open("first").is_err(), "a signer's own record is its alone");
@@ -403,7 +353,7 @@ mod tests {
         let note = UnusedNote::within(&slots_dir(&key_file).join(key.to_string()));
         let backup = fs::read(note.path()).unwrap();
         let shared = open("idle", 1).unwrap().shared.unwrap();
-        open("busy", 1).unwrap().claim(Slot(5), None).unwrap();
+        open("busy", 1).unwrap().claim(Slot(5)).unwrap();
         fs::remove_file(shared.0).unwrap();
         for cluster in 2..20 {
             assert_eq!(open(&cluster.to_string(), cluster).unwrap().highest(), None);
@@ -420,22 +370,24 @@ mod tests {
         let own = dir.path().join("own");
         let mut records = Records { shared: None, ..records_of_a_new_key(dir.path()) };
         let author = || Entry::read(&File::open(&own).unwrap(), &own).unwrap().1;
-        records.claim(Slot(1), None).unwrap();
+        records.claim(Slot(1)).unwrap();
         let backup = fs::read(&own).unwrap();
-        records.claim(Slot(5), None).unwrap();
+        records.claim(Slot(5)).unwrap();
         assert!(author() == Author::Signer && File::open(&own).unwrap().try_lock().is_err());
         fs::write(&own, backup).unwrap();
         assert!(author() == Author::Copier);
     }
 
-    // Bug 946.
     #[test]
-    fn a_record_on_which_the_validator_has_been_signed_for_can_fence_it() {
+    fn the_lines_of_an_earlier_release_lose_neither_the_highest_slot_nor_the_takeover() {
         let dir = tempfile::tempdir().unwrap();
         let mut records = records_of_a_new_key(dir.path());
-        records.claim(Slot(1), None).unwrap();
-        let claim = kestrel_node::Term { number: 1, holder: PublicKey([1; 32]), floor: Slot(0) };
-        records.update(|entry| entry.begin_term(claim, false)).unwrap();
+        let (path, holder) = (records.shared.as_ref().unwrap().0.clone(), PublicKey([1; 32]));
+        let text = |stamp: &str| format!("125 {stamp}\nterm 2 {holder}\nserved\n");
+        kestrel_node::replace_stamped(&path, text).unwrap();
+        assert_eq!(records.claim(Slot(126)).unwrap(), Some(Slot(125)));
+        let entry = Entry { highest: Some(Slot(126)), term: Some((2, holder)) };
+        assert_eq!(records.read().unwrap(), entry);
     }
 
     // Bug 650.
