@@ -248,6 +248,11 @@ impl Link {
         self.moves.twin(&self.env, &self.out)
     }
 
+    /// The term of the host that is sent `peer`'s packets, for as long as that answers challenges (M4), and otherwise 0.
+    pub fn term_of(&self, peer: ValidatorIndex) -> u64 {
+        self.moves.term_of(&self.env, &self.out, peer)
+    }
+
     /// Says, after each reading of the socket, since when packets may be waiting in it. [`Time::NEVER`] says that none
     /// will. Peers then do not take those for lost, and repair gives way to them.
     pub fn note_unread(&mut self, since: Time) {

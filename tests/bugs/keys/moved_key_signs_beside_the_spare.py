@@ -26,7 +26,11 @@ def trial(folder: Path) -> tuple[bool, str]:
     if not rig.CONTROL:
         rig.keep_apart(old, spare)
     spare.cli("take-over")
-    return net.judge(net.race([old, spare], range(2, 42)))
+    signers = net.race([old, spare], range(2, 42))
+    # Bug 2110. The old host has booked four turns at most, and must get no more.
+    if lost := [slot for slot in range(22, 42, 2) if not signers[slot]]:
+        return True, f"the old host keeps the spare from signing {lost}"
+    return net.judge(signers)
 
 
 rig.main(trial)

@@ -62,7 +62,11 @@ impl Broadcast {
                     self.ingest.release(awaited);
                 }
             }
-            Message::Book(nonce, book) => self.keeper.handle(env, out, from, (nonce, &book))?,
+            Message::Book(nonce, book) => {
+                // A replaced host would never get the answer, and would only take the slots from its successor.
+                (book.term >= link.term_of(from)).then_some(()).ok_or(DropReason::Unsolicited)?;
+                self.keeper.handle(&link.env, &mut link.out, from, (nonce, &book))?
+            }
             Message::Booked(_, answer) => self.booker.handle(env, out, from, answer)?,
             Message::Nothing(nonce) => self.fetcher.got_nothing(env, from, nonce)?,
             Message::Headers(nonce, headers) => {

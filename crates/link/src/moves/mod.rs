@@ -191,6 +191,11 @@ impl Moves {
         Some(Twin { address, term: rank.term, is_later: rank > self.own_rank(env) })
     }
 
+    pub(crate) fn term_of(&self, env: &Env, out: &Outputs, peer: ValidatorIndex) -> u64 {
+        let host = self.movers.get(&peer).filter(|it| !it.at.is_silent(env, out));
+        host.map_or(0, |it| it.at.rank.term)
+    }
+
     pub(crate) fn wake_at(&self) -> Time {
         self.own.wake_at.unwrap_or(Time::NEVER)
     }
