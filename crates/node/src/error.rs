@@ -95,8 +95,9 @@ pub enum Error {
     RootRefused(BlockRef),
     #[error(transparent)]
     Epoch(#[from] BadCluster),
-    #[error("the node cannot write to its disk")]
-    DiskFault,
+    /// The text is the error of the write with which the fault began.
+    #[error("the node cannot write to its disk: {0}")]
+    DiskFault(String),
     #[error("the rooted chain has no such block in slot {0}")]
     NotFound(Slot),
     #[error("the node holds no such block of slot {0}, and does not know yet whether one exists")]

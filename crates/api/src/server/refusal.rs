@@ -31,7 +31,7 @@ pub(super) fn no_block(mut refusal: Status) -> Status {
 fn code(error: &Error) -> Code {
     match error {
         Error::Publish(error) => publish_code(error),
-        Error::Stopped | Error::DiskFault | Error::NotYetKnown(_) | Error::ArchiveDown(_) => {
+        Error::Stopped | Error::DiskFault(_) | Error::NotYetKnown(_) | Error::ArchiveDown(_) => {
             Code::Unavailable
         }
         Error::WrongSlot(_)

@@ -69,7 +69,7 @@ async fn build_on_other_lane(client: &Client, parent: BlockRef) {
     let what = format!("begin_block {slot} on {parent} of another lane");
     let answer = client.call(what, handle.begin_block(slot, Some(parent))).await.map(drop);
     client.check(|_, _, _| {
-        let is_refused = matches!(answer, Err(Error::Publish(_) | Error::DiskFault));
+        let is_refused = matches!(answer, Err(Error::Publish(_) | Error::DiskFault(_)));
         require!(is_refused, "builds on a block of another lane", "{parent}: {answer:?}");
         Ok(())
     });

@@ -923,7 +923,7 @@ impl Net {
     fn name_root(&mut self, block: BlockRef) {
         for (node, handle) in self.handles().into_iter().enumerate() {
             match self.call(handle.set_root(block)) {
-                Err(Error::DiskFault) if node == TROUBLED => self.root_calls.0 += 1,
+                Err(Error::DiskFault(_)) if node == TROUBLED => self.root_calls.0 += 1,
                 outcome => _ = outcome.unwrap(),
             }
         }

@@ -60,6 +60,8 @@ pub(crate) struct Waiters {
     completed: Vec<BlockRef>,
     stopped_lanes: StoppedLanes,
     blocks: BTreeMap<Slot, Publishing>,
+    /// The error of the write with which the disk fault began, while there is one.
+    pub(crate) failed_write: String,
 }
 
 impl Waiters {
@@ -166,7 +168,8 @@ impl Waiters {
                 Awaited::EpochSaved(first, last) => (!protocol.is_saving_epoch(first..=last), true),
                 Awaited::Rooted(_) => (false, true),
             };
-            let failure = (awaits_write && has_disk_fault).then_some(Err(Error::DiskFault));
+            let failure = (awaits_write && has_disk_fault)
+                .then(|| Err(Error::DiskFault(self.failed_write.clone())));
             is_over.then_some(Ok(())).or(failure).or_else(|| {
                 let Awaited::Block(block) = call else { return None };
                 self.stopped_lanes.end_of_wait(protocol, now, block, since).map(Err)

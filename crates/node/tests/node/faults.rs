@@ -427,7 +427,11 @@ fn on_a_full_disk_a_call_fails_rather_than_hangs_and_the_node_recovers() {
         let first = publish(&leader, None, b"first").await?;
         told(&node, Event::Connected(first)).await?;
         IS_FULL.store(true, SeqCst);
-        assert_eq!(node.set_root(first).await, Err(Error::DiskFault));
+        let refusal = node.set_root(first).await;
+        assert!(
+            matches!(&refusal, Err(Error::DiskFault(cause)) if cause.contains("space")),
+            "{refusal:?}"
+        );
         let second = publish(&leader, Some(first), b"second").await?;
         assert!(node.status().await?.disk_fault);
         assert!(read(&node, second).await.is_err());
