@@ -1,10 +1,10 @@
-# Bug 1880: fresh seeds with lanes fail the explorer (open)
+# Bug 1880: fresh seeds with lanes fail the explorer
 
 - **Found by** the last search of 4,000 fresh seeds, at `442c86d7`: 1,000 each from 44,000,000 on, plain, with worker threads, with lanes, and with a lane that lags.
 - **How it shows:** The first two kinds all pass. Of each kind with lanes, 31 fail. The one that was tried at `7af1a356`, 8633934593, fails there too.
-- **Cause:** Not traced. Each may be a fault of the node or of the model, which became stricter with bug 754.
-- **Fix:** None was tried.
-- **Test:** `just bugs -k 1880` is expected to fail.
+- **Cause:** Four faults of the explorer's model, and none of the node.
+- **Fix:** The model follows the documents in those. [A second reader](../the-explorers-excuses.md) has checked each change.
+- **Test:** `just bugs -k 1880`.
 
 From seed 8633934592 on:
 
