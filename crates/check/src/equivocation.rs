@@ -1,6 +1,6 @@
 //! Equivocation: every honest node proves it in time, and no honest leader is accused.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use kestrel_scenario::digest::Digest;
 use kestrel_scenario::record::RecordEvent;
@@ -39,10 +39,14 @@ pub(crate) fn check(run: &Run, findings: &mut Findings) -> Equivocations {
         let Some(sent) = leader.in_slot(slot.slot).cheated else { continue };
         let waiting = Span::new(start, sent + ANSWER_TIME);
         // If a fault hid the leader itself, its versions may have reached nobody, or reached them late.
-        let is_seen = !leader.touched_by(Span::new(start, sent + ON_TIME), may_hide)
-            && !run.script.cuts_everyone_off(waiting);
+        let sending = Span::new(start, sent + ON_TIME);
+        let is_seen =
+            !leader.touched_by(sending, may_hide) && !run.script.cuts_everyone_off(waiting);
+        let is_owed =
+            has_witness(run, slot, sending, waiting, &proved) || has_two_versions(run, slot);
         counts.slots += usize::from(is_seen);
-        counts.unreported_pairs += unreported(run, slot, waiting, is_seen, &proved, findings);
+        counts.unreported_pairs +=
+            unreported(run, slot, waiting, is_seen, is_owed, &proved, findings);
     }
     counts
 }
@@ -88,9 +92,16 @@ fn may_hide(kind: FaultKind) -> bool {
 ///
 /// The nodes' own reports cannot settle this, because then all nodes could escape by keeping quiet.
 /// So if no fault could have kept the versions from meeting, every honest node counts as a witness.
-fn has_witness(run: &Run, slot: &ScriptedSlot, waiting: Span, proved: &Proved) -> bool {
+/// The weather can do that only while the leader is `sending` them, since nodes go on showing what they have.
+fn has_witness(
+    run: &Run,
+    slot: &ScriptedSlot,
+    sending: Span,
+    waiting: Span,
+    proved: &Proved,
+) -> bool {
     let in_plain_view = run.nodes.iter().all(|history| !history.touched_by(waiting, may_hide))
-        && !run.script.cuts_everyone_off(waiting);
+        && !run.script.cuts_everyone_off(sending);
     run.histories().filter(|&(node, _)| run.script.must_catch_up(node)).any(|(node, history)| {
         let knew =
             proved.get(&(slot.slot, node)).copied().or(in_plain_view.then_some(waiting.from));
@@ -98,18 +109,33 @@ fn has_witness(run: &Run, slot: &ScriptedSlot, waiting: Span, proved: &Proved) -
     })
 }
 
+/// Whether honest nodes that keep their disks, and are up at the end, have completed two versions of the slot's leader.
+/// No other fault then excuses the lack of a proof.
+fn has_two_versions(run: &Run, slot: &ScriptedSlot) -> bool {
+    let mut versions = BTreeSet::new();
+    for (_, history) in run.histories().filter(|&(node, _)| run.script.must_catch_up(node)) {
+        let kept = history
+            .in_slot(slot.slot)
+            .completions
+            .iter()
+            .filter(|it| !history.touched_by(Span::new(it.at, NEVER), FaultKind::loses_data));
+        versions.extend(kept.map(|it| it.block));
+    }
+    versions.len() > 1 && run.script.usurped_slot(slot.slot).is_none()
+}
+
 /// Counts the nodes that did not prove the slot's equivocation in time. A node that a fault touched
-/// during `waiting` has until the end of the run, and is judged only if it is up by then and some
-/// other node can give it the proof. So has every node, unless the leader `is_seen`.
+/// during `waiting` has until the end of the run, and is judged only if it is up by then and the
+/// proof `is_owed`. So has every node, unless the leader `is_seen`.
 fn unreported(
     run: &Run,
     slot: &ScriptedSlot,
     waiting: Span,
     is_seen: bool,
+    is_owed: bool,
     proved: &Proved,
     findings: &mut Findings,
 ) -> usize {
-    let has_witness = has_witness(run, slot, waiting, proved);
     let mut count = 0;
     for (node, history) in run.histories() {
         let deadline = history.timed_from(slot.slot, waiting.until - ANSWER_TIME) + ANSWER_TIME;
@@ -123,7 +149,7 @@ fn unreported(
                 format!("proved the equivocation {ms:.0} ms after the 3 s deadline")
             }
             (None, true) => "never proved the equivocation".into(),
-            (None, false) if has_witness && run.script.must_catch_up(node) => {
+            (None, false) if is_owed && run.script.must_catch_up(node) => {
                 "was away for the equivocation, and had not learnt of it by the end".into()
             }
             _ => continue,

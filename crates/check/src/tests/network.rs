@@ -72,6 +72,37 @@ fn nobody_owes_a_proof_of_versions_that_the_weather_kept_from_everyone() {
     }
 }
 
+/// A run in which slot 4 has two versions, 90% of the packets are lost during slot `spell`, and nobody reports a proof.
+fn unproved_despite_a_short_spell(spell: u64) -> Record {
+    let mut record = with_fault(&format!(
+        "{{ kind = 'weather', loss = 0.9, from_slot = {spell}, until_slot = {} }},
+         {{ kind = 'equivocate', from_slot = 4, until_slot = 5 }}",
+        spell + 1
+    ));
+    expect(&record, &[]);
+    record.parts[0].entries.retain(|it| !matches!(it.event, RecordEvent::Equivocation { .. }));
+    record
+}
+
+// Bug 2009.
+#[test]
+fn a_short_spell_of_heavy_loss_after_the_versions_were_sent_excuses_no_missing_proof() {
+    expect(&unproved_despite_a_short_spell(10), &[Concern::Equivocation]);
+}
+
+// Bug 2009.
+#[test]
+fn two_completed_versions_are_owed_a_proof_whatever_the_weather_was() {
+    let mut record = unproved_despite_a_short_spell(4);
+    expect(&record, &[]);
+    let mut second = entry(&mut record, completes(4)).clone();
+    let RecordEvent::Complete { block, .. } = &mut second.event else { unreachable!() };
+    *block =
+        record.script.slots[4].versions.iter().map(|it| it.block).find(|it| it != block).unwrap();
+    record.parts[0].entries.push(second);
+    assert!(check(&record).finding_counts.contains_key(&Concern::Equivocation));
+}
+
 #[test]
 fn a_node_that_loses_every_packet_until_the_end_need_not_catch_up() {
     for kind in ["kind = 'slow', pick = 'nodes:3'", "kind = 'weather'"] {
