@@ -59,7 +59,7 @@ fn check_readiness_against_named_roots(
         match *event {
             RecordEvent::Up => named = as_of(at),
             RecordEvent::SetRoot { root } => _ = named[root.slot].insert(root),
-            RecordEvent::RootRefused { root } => _ = named[root.slot].remove(&root),
+            RecordEvent::RootRefused { root, .. } => _ = named[root.slot].remove(&root),
             RecordEvent::Status { ready, .. } => is_ready = ready,
             RecordEvent::Lacks { block, .. }
                 if is_ready && Some(&block) <= named[block.slot].last() =>

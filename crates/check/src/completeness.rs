@@ -17,7 +17,7 @@ pub(crate) fn check(run: &Run, findings: &mut Findings) {
     check_faults(run, findings);
     check_cheats(run, findings);
     for (node, history) in run.histories() {
-        for (_, event) in &history.entries {
+        for &(at, event) in &history.entries {
             match event {
                 RecordEvent::Died { error } => {
                     findings.add(Concern::Run, node, None, format!("died unexpectedly: {error}"));
@@ -29,8 +29,20 @@ pub(crate) fn check(run: &Run, findings: &mut Findings) {
                     let place = run.script.lanes().first_place(*first_slot);
                     findings.add(Note, node, place, format!("refused the epoch: {error}"));
                 }
-                RecordEvent::RootRefused { root } => {
-                    findings.add(Note, node, root.slot, "refused the root")
+                RecordEvent::RootRefused { root, error } => {
+                    // The script names only final blocks. But a call must fail if the node's clock has not reached the slot.
+                    let is_right = error.is_some() && history.has_wrong_clock(at);
+                    let reason = error
+                        .as_deref()
+                        .unwrap_or("it had accepted the call, and gave the root up");
+                    let why =
+                        format!("refused the root {root} at {:.0} ms: {reason}", time::to_ms(at));
+                    findings.add(
+                        if is_right { Note } else { Concern::Answers },
+                        node,
+                        root.slot,
+                        why,
+                    );
                 }
                 _ => {}
             }

@@ -221,6 +221,22 @@ fn the_next_leaders_wait_is_taken_at_no_other_node() {
     assert_eq!(report.per_block[0].direct_p99_ms, Some(40.0));
 }
 
+// Bug 715.
+#[test]
+fn a_refused_root_fails_the_run_with_its_tip_and_its_reason() {
+    for (error, reason) in [(Some("off the chain"), "off the chain"), (None, "gave the root up")] {
+        let mut record = quiet();
+        let root = block(&record, 5);
+        add(
+            &mut record,
+            4_000_000,
+            RecordEvent::RootRefused { root, error: error.map(Into::into) },
+        );
+        let report = expect(&record, &[Concern::Answers]).to_string();
+        assert!(report.contains(&root.to_string()) && report.contains(reason), "{report}");
+    }
+}
+
 #[test]
 fn a_run_without_a_pair_fails() {
     let report = check(&with_fault("{ kind = 'crash', share = 1.0 }"));

@@ -339,8 +339,8 @@ pub enum Concern {
     Immutability,
     /// The finding breaks [`Promises::durability`].
     Durability,
-    /// A node was wrong about being ready, or denied that a rooted block exists. That is none of
-    /// the five promises, but it fails the run.
+    /// A node was wrong about being ready, refused a final root, or denied that a rooted block exists. That is
+    /// none of the five promises, but it fails the run.
     Answers,
     /// The finding breaks no promise, but may explain another finding.
     Note,

@@ -132,8 +132,8 @@ pub enum RecordEvent {
     Equivocation { slot: Slot, proof: Digest },
     /// Event: the block is durably on the rooted chain.
     Rooted { root: BlockRef },
-    /// Event: the node will not take this root.
-    RootRefused { root: BlockRef },
+    /// The node will not take this root. `error` is its answer to the call, unless it has accepted that and told this by an event.
+    RootRefused { root: BlockRef, error: Option<String> },
     /// Event: the block was dropped.
     Pruned { block: BlockRef },
     /// Event: the leader's first wave sent this many shreds of each full set, to zones of these

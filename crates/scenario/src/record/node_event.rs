@@ -35,7 +35,7 @@ macro_rules! to_record_event {
             $Event::Missing(slot) => Some(RecordEvent::Missing { slot }),
             $Event::Invalid(slot) => Some(RecordEvent::Invalid { slot }),
             $Event::Rooted(root) => Some(RecordEvent::Rooted { root }),
-            $Event::RootRefused(root) => Some(RecordEvent::RootRefused { root }),
+            $Event::RootRefused(root) => Some(RecordEvent::RootRefused { root, error: None }),
             $Event::Pruned(block) => Some(RecordEvent::Pruned { block }),
             $Event::Voided(block) => Some(RecordEvent::Voided { block }),
             $Event::UnconfirmedProof(ref it) => {

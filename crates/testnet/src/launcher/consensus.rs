@@ -18,7 +18,7 @@ use kestrel_scenario::script::ScriptedFault;
 use kestrel_scenario::time::{MILLI, Micros};
 use kestrel_scenario::to_record_event;
 use kestrel_shred::{BlockRef, Lane, Lanes, Slot};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{RwLock, mpsc, watch};
 use tokio::time::{sleep, timeout};
 
 use super::run::Run;
@@ -70,7 +70,7 @@ fn name_places(event: &mut RecordEvent, lanes: Lanes, lane: Lane) {
     let (slot, parent) = match event {
         Complete { block, parent, .. } => (&mut block.slot, parent.as_mut()),
         Connected { block } | Pruned { block } | Voided { block } => (&mut block.slot, None),
-        Rooted { root } | RootRefused { root } => (&mut root.slot, None),
+        Rooted { root } | RootRefused { root, .. } => (&mut root.slot, None),
         Missing { slot } | Invalid { slot } | FirstWave { slot, .. } | Sent { slot } => {
             (slot, None)
         }
@@ -137,6 +137,8 @@ pub(super) struct Consensus {
     calls: Client,
     /// Reads have their own connection and threads, so that no event waits behind a block's bytes.
     reads: Client,
+    /// A call with `last` holds this until it is answered, since it would take back a root that overtook it.
+    last_root: Arc<RwLock<()>>,
 }
 
 impl Consensus {
@@ -145,7 +147,7 @@ impl Consensus {
         let calls = Client::connect(&target).await?;
         let reads = run.readers.spawn(async move { Client::connect(&target).await });
         let reads = reads.await.map_err(|error| Status::cancelled(error.to_string()))??;
-        Ok(Self { run: run.clone(), node, calls, reads })
+        Ok(Self { run: run.clone(), node, calls, reads, last_root: Arc::default() })
     }
 
     /// Gives the process its floor.
@@ -198,18 +200,31 @@ impl Consensus {
             // Other failures are not recorded: the next root makes up for them, or the node shows
             // as lagging.
             let ids = Vec::from_iter(cut.iter().map(|tip| tip.map(|it| it.id)));
-            if self.calls.set_cut(&ids).await.is_err_and(|e| e.code() == Code::FailedPrecondition) {
+            drop(self.last_root.read().await);
+            let refusal = self.calls.set_cut(&ids).await.err();
+            if let Some(refusal) = refusal.filter(|it| it.code() == Code::FailedPrecondition) {
                 for root in cut.into_iter().flatten() {
-                    self.run.note(self.node, RecordEvent::RootRefused { root });
+                    let error = Some(refusal.message().into());
+                    self.run.note(self.node, RecordEvent::RootRefused { root, error });
                 }
             }
         }
     }
 
-    /// Tells the node that there is no root yet. If that fails, the first root makes up for it.
-    pub async fn say_nothing_is_final(self) {
-        let nothing = vec![None; self.run.script.lanes().count()];
-        _ = tokio::time::timeout(READ_TIMEOUT, self.calls.set_last_cut(&nothing)).await;
+    /// Tells the node that there is no root yet. No root is named from now until the answer, however long that takes.
+    /// If the call fails, the first root makes up for it.
+    pub fn say_nothing_is_final(self) -> impl Future<Output = ()> {
+        let no_other_root =
+            self.last_root.clone().try_write_owned().expect("no root has been named");
+        async move {
+            _ = self.calls.set_last_cut(&vec![None; self.run.script.lanes().count()]).await;
+            drop(no_other_root);
+        }
+    }
+
+    /// Gives that answer some time to come, since the node leads no slot before it.
+    pub async fn await_last_root(&self) {
+        _ = timeout(READ_TIMEOUT, self.last_root.read()).await;
     }
 
     /// Records the node's events, and reads back each block that the node completes, for ever.

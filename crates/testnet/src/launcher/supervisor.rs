@@ -284,8 +284,8 @@ impl NodeSupervisor {
         if script.cut_at(now).iter().any(Option::is_some) {
             process.call(|consensus| consensus.set_root(now));
         } else if let Some(consensus) = process.consensus() {
-            // The agenda waits, since this call would take back a root that overtook it.
-            consensus.say_nothing_is_final().await;
+            process.call(Consensus::say_nothing_is_final);
+            consensus.await_last_root().await;
         }
         Ok(())
     }
