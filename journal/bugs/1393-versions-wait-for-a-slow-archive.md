@@ -1,4 +1,4 @@
-# Bug 1393: second versions wait in memory for a slow archive (open)
+# Bug 1393: second versions wait in memory for a slow archive (a limit)
 
 - **Found by:** the fix of [bug 1232](1232-waiting-versions-are-lost.md).
 - **How it shows:** Of a burst of second versions of archived blocks, those beyond the first 260 wait while the archive is slow or hangs. A kill loses them.
@@ -7,4 +7,4 @@
   400 witnesses written. Only each signer's ration limits that, so one member could have a shred of every set of the history kept on the local disk for ever. It would also use up the ration of any signer that it chose. That was undone.
 - **Why no rule helps:** While the archive hangs, the node has the same inputs whether such a set is replayed or is of a second version, but for hashes that it cannot check. It must keep both or neither, so a larger budget only moves the bound.
   To tell them apart it would need the id of every archived set on its own disk. That is another disk format, and the archives that exist have no such list.
-- **Test:** `a_crash_loses_none_of_a_burst_of_second_versions_whose_comparisons_hang` is expected to fail. The try failed `replayed_history_leaves_a_bounded_number_of_witnesses_while_comparisons_hang`.
+- **Test:** `a_crash_keeps_256_of_a_burst_of_second_versions_whose_comparisons_hang` has the bound. No such version was completed, so [the rule for evidence](../the-last-witness.md) holds. The try failed `replayed_history_leaves_a_bounded_number_of_witnesses_while_comparisons_hang`.

@@ -1,4 +1,4 @@
-# Bug 1496: a transport misses old equivocations (open)
+# Bug 1496: a transport misses old equivocations (a limit)
 
 - **Found by** a reading of the documented limits against promise 2 ([bug 847](847-the-documents-contradicted-each-other.md)). It was reproduced only in virtual time.
 - **Seen:** A transport reports an equivocation only while its slot is recent, so it misses one that shows later, or during a long absence.
@@ -11,4 +11,4 @@
   No fix can remove that without a disk. A witness has the leader's signature, which no node can make again, and the leader chooses later which slot to sign twice. So each of an endless
   number of slots may be needed, and memory holds only so many. Longer times would only move the bound. A full node in the cluster does keep the witnesses, and transports now take its proofs.
 - **Tests:** `versions_that_come_long_after_their_slot_are_reported`, which was expected to fail, `a_node_that_was_cut_off_or_down_for_long_gets_the_proof`, and
-  `old_proofs_are_rationed_and_none_is_reported_twice_although_only_1024_are_kept`. `versions_that_come_far_apart_are_reported` is expected to fail.
+  `old_proofs_are_rationed_and_none_is_reported_twice_although_only_1024_are_kept`. `versions_of_an_old_slot_are_reported_if_they_come_within_15_s_of_each_other` has the bound. A transport is outside [the rule for evidence](../the-last-witness.md), which needs a disk.

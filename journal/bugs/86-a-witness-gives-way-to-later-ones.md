@@ -73,3 +73,8 @@ An independent review found two faults, both fixed.
 A start lists only the buckets on the way to the latest older witness, so their number does not slow it. The changed rule of the store's contract keeps all that the old one asserted, and adds to it.
 
 With the store as one log, the test that is expected to fail is `a_version_that_came_on_a_full_disk_survives_a_restart`.
+
+## Now a limit
+
+By [the rule for evidence](../the-last-witness.md), a full disk completes no block without its witness. A version that it only received is reported as unsaved, and is saved if room comes before a crash.
+The marked test became `a_version_that_came_on_a_full_disk_is_unconfirmed_and_reported_and_is_proved_if_room_comes`.

@@ -21,7 +21,7 @@ Writing those that wait would help across a restart, but the index keeps a witne
 ## Tests
 
 `large_blocks_that_outrun_their_openings_keep_out_no_version_of_a_later_slot` failed at 300 slots without the older ends, and `a_version_that_has_waited_is_compared_if_its_slot_is_rooted_without_an_opening` failed before both changes.
-`a_restart_during_a_long_stall_forgets_no_version` is expected to fail.
+What is left is a limit, by [the rule for evidence](../the-last-witness.md): `a_restart_during_a_long_stall_keeps_the_versions_within_the_ration_of_256_sets`.
 
 ## Cost
 
