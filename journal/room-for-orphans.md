@@ -30,4 +30,4 @@ It starts from the top again for each stretch, so its headers grow with the squa
 ## What is not bounded
 
 Blocks that connect, blocks that the client awaits, and one witness for each declined set still pass the limit during an outage. So do the children of blocks that a named root has yet to settle.
-Only a block's first set names its parent's id. So if a made-up parent has the slot of a connected block, the other sets are written, and are freed about 12 s later. An independent test thus reached 14.4 MB under a limit of 10.
+Only a block's first set names its parent's id, so the other sets of a block with a made-up parent were once written too ([bug 1563](bugs/1563-orphans-of-a-connected-slot-pass-the-limit.md)).

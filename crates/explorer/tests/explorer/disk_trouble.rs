@@ -146,7 +146,6 @@ fn blocks_that_never_connect_stay_within_the_limit_while_the_archive_is_down() {
 
 // Bug 1563.
 #[test]
-#[should_panic(expected = "over its limit with the parent in a connected slot")]
 fn orphans_whose_made_up_parent_has_the_slot_of_a_connected_block_stay_within_the_limit() {
     for (kind, offset) in [("an empty", 1), ("a connected", 0)] {
         let (mut net, limit) = (Net::with_blocks_of(ScheduleKind::Clock, 250_000), 8_000_000);

@@ -63,10 +63,14 @@ impl Orphans {
                     || lane.in_slots(slot..=slot).any(|it| is_anchor(lane, named, Some(it.block)))
             }
         };
+        self.must_connect(env, forks, header) && !may_connect()
+    }
+
+    /// Whether a block is stored only if it would connect. Only its first set shows that it would.
+    pub fn must_connect(&self, env: &Env, forks: &Forks, header: &Header) -> bool {
         self.are_full(forks)
             && header.signer != env.public_key
             && !self.wanted.contains(&header.slot)
-            && !may_connect()
     }
 
     /// Where the descent's next walk begins, unless it is over.

@@ -20,9 +20,8 @@ impl Ledger {
     /// Stores a whole set, if there is room for it.
     pub(super) fn offer_set(&mut self, link: &mut Link, broadcast: &mut Broadcast, set: Set) {
         let (header, unrecorded) = (*set.header(), broadcast.unpermitted_bytes(link));
-        let named = self.finality[header.slot].latest_waiting();
         let is_taken = match self.is_bulk(link, broadcast, &header) {
-            _ if self.orphans.bars(&link.env, &self.forks, named, &header) => {
+            _ if self.has_no_room_as_orphan(link, broadcast, &header) => {
                 self.orphans.declined.insert(header.slot);
                 false
             }
@@ -33,6 +32,16 @@ impl Ledger {
             link.out.count(Counter::UnstoredSets);
             broadcast.hand_back((header.slot, header.number, header.id()), Regather::WhenAsked);
         }
+    }
+
+    /// A later set names only its parent's slot, so it waits until a first set has named a parent that connects.
+    fn has_no_room_as_orphan(&self, link: &Link, broadcast: &Broadcast, header: &Header) -> bool {
+        let named = self.finality[header.slot].latest_waiting();
+        let bars = |header: &Header| self.orphans.bars(&link.env, &self.forks, named, header);
+        let known = broadcast.ingest.assembly.sets(header.slot);
+        let mut firsts = known.take_while(|it| it.header.number == 0);
+        self.orphans.must_connect(&link.env, &self.forks, header)
+            && (bars(header) || header.number > 0 && firsts.all(|it| bars(&it.header)))
     }
 
     /// Bounds what the blocks that do not connect may take on the disk, or lifts that bound (D8).
