@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::thread;
 
 use crossbeam_channel::Sender;
-use kestrel_protocol::{KeeperTask, KeptLine, Reference};
+use kestrel_protocol::{KeeperTask, KeptLine, PageName, Reference};
 use kestrel_shred::Slot;
 
 use crate::client::mailbox::{Mail, Mailer};
@@ -119,20 +119,28 @@ fn read(path: &Path) -> io::Result<Vec<KeptLine>> {
 }
 
 fn line(line: KeptLine) -> String {
+    let name = |it: PageName| {
+        format!("{} {}", it.key, if it.is_of_first_epoch { "first" } else { "later" })
+    };
     match line {
-        KeptLine::Booked(key, slot, reference) => format!("booked {key} {slot} {}\n", reference.0),
-        KeptLine::Barred(key, slot) => format!("barred {key} {slot}\n"),
+        KeptLine::Booked(page, slot, reference) => {
+            format!("booked {} {slot} {}\n", name(page), reference.0)
+        }
+        KeptLine::Barred(page, slot) => format!("barred {} {slot}\n", name(page)),
         KeptLine::Forgotten(slot) => format!("forgotten {slot}\n"),
     }
 }
 
 fn parse(line: &str) -> Option<KeptLine> {
     let number = |word: &str| word.parse().ok();
+    let page = |key: &str, epochs| {
+        Some(PageName { key: key.parse().ok()?, is_of_first_epoch: epochs == "first" })
+    };
     Some(match Vec::from_iter(line.split_whitespace())[..] {
-        ["booked", key, slot, reference] => {
-            KeptLine::Booked(key.parse().ok()?, Slot(number(slot)?), Reference(number(reference)?))
+        ["booked", key, epochs, slot, reference] => {
+            KeptLine::Booked(page(key, epochs)?, Slot(number(slot)?), Reference(number(reference)?))
         }
-        ["barred", key, slot] => KeptLine::Barred(key.parse().ok()?, Slot(number(slot)?)),
+        ["barred", key, epochs, slot] => KeptLine::Barred(page(key, epochs)?, Slot(number(slot)?)),
         ["forgotten", slot] => KeptLine::Forgotten(Slot(number(slot)?)),
         _ => return None,
     })
@@ -148,8 +156,12 @@ mod tests {
         Writer { path: dir.join("terms/own.bookings"), lock: None, file: None }
     }
 
+    fn page(is_of_first_epoch: bool) -> PageName {
+        PageName { key: PublicKey([7; 32]), is_of_first_epoch }
+    }
+
     fn booked(slot: u64) -> KeptLine {
-        KeptLine::Booked(PublicKey([7; 32]), Slot(slot), Reference(u64::MAX))
+        KeptLine::Booked(page(slot == 5), Slot(slot), Reference(u64::MAX))
     }
 
     #[test]
@@ -157,7 +169,7 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let mut first = writer(dir.path());
         assert_eq!(first.run(KeeperTask::Read).unwrap(), []);
-        let barred = KeptLine::Barred(PublicKey([7; 32]), Slot(4));
+        let barred = KeptLine::Barred(page(true), Slot(4));
         let lines = vec![KeptLine::Forgotten(Slot(3)), barred, booked(5), booked(6)];
         first.run(KeeperTask::Replace(lines[..3].to_vec())).unwrap();
         first.run(KeeperTask::Append(vec![booked(6)])).unwrap();

@@ -23,14 +23,26 @@ const LINES_BEFORE_REPLACING: usize = 4096;
 /// The most answers to one key that wait for the disk.
 const WAITING_ANSWERS: usize = 32;
 
+/// Names the bookings of one key, in the validator file's epoch or in all later ones.
+///
+/// Those are kept apart because a fixed set can be ended. What a thief of the transport key has barred beyond that
+/// end then bars nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct PageName {
+    /// The validator that books.
+    pub key: PublicKey,
+    /// Whether the slots are those of the validator file's epoch.
+    pub is_of_first_epoch: bool,
+}
+
 /// One fact in a keeper's file. In their order, they give all that it must remember.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum KeptLine {
-    /// The key's slot is booked for this reference.
-    Booked(PublicKey, Slot, Reference),
-    /// The key's slots before this one are barred.
-    Barred(PublicKey, Slot),
-    /// Every key's slots before this one are barred.
+    /// The slot is booked for this reference.
+    Booked(PageName, Slot, Reference),
+    /// The page's slots before this one are barred.
+    Barred(PageName, Slot),
+    /// All slots before this one are barred.
     Forgotten(Slot),
 }
 

@@ -1,6 +1,6 @@
 //! Booking the slots of other validators, each for one reference only (B3 to B5).
 //!
-//! A member reaches nothing but its own page, which has a fixed size and a budget.
+//! A member reaches nothing but its own pages, each of which has a fixed size and a budget.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -16,9 +16,9 @@ use kestrel_link::time::{SlotClock, Time, ms};
 use kestrel_link::wire::booking::{Book, Booked, Reference};
 use kestrel_link::wire::message::Message;
 use kestrel_link::wire::nonce::Nonce;
-use kestrel_shred::{PublicKey, Slot};
+use kestrel_shred::Slot;
 
-use super::file::{File, KeeperResult, KeeperTask, KeptLine};
+use super::file::{File, KeeperResult, KeeperTask, KeptLine, PageName};
 use super::{HORIZON, KEPT_SLOTS};
 
 /// For this long after a request, those of the key's earlier terms are ignored.
@@ -28,7 +28,7 @@ const PRECEDENCE: Duration = ms(2000);
 const COST: Duration = ms(1);
 const BURST: Duration = ms(1000);
 
-/// What is booked for one key.
+/// What is booked under one [`PageName`].
 #[derive(Default)]
 struct Page {
     /// No slot before this one is booked again.
@@ -62,8 +62,8 @@ impl Page {
 }
 
 pub(crate) struct Keeper {
-    /// There is at most one for each key that a kept epoch lists.
-    pages: BTreeMap<PublicKey, Page>,
+    /// There are at most two for each key that a kept epoch lists.
+    pages: BTreeMap<PageName, Page>,
     /// The pages that have been dropped had no later slots.
     forgotten: Slot,
     /// When this process began to keep under its present key, and the slot clock as it stood then.
@@ -108,7 +108,10 @@ impl Keeper {
             return Err(DropReason::Early);
         }
         let (key, bookable) = (*env.cluster.key(from), self.bookable(env));
-        let page = self.pages.entry(key).or_default();
+        let is_of_first_epoch =
+            env.cluster.epoch_of_slot(book.slots[0]).spec().first_slot == Slot(0);
+        let name = PageName { key, is_of_first_epoch };
+        let page = self.pages.entry(name).or_default();
         if book.term < page.term.0 && env.now < page.term.1 {
             return Err(DropReason::Unsolicited);
         } else if !page.spent.admit(env.now, COST, BURST) {
@@ -125,7 +128,7 @@ impl Keeper {
                 page.spent.charge(env.now, COST);
                 out.count(Counter::BookingsKept);
                 if needs_file {
-                    self.file.add(KeptLine::Booked(key, slot, reference));
+                    self.file.add(KeptLine::Booked(name, slot, reference));
                 }
             } else if slot < bookable.end {
                 answer.refused |= 1 << bit;
@@ -164,10 +167,12 @@ impl Keeper {
     /// Begins the file's next task.
     pub(crate) fn tick(&mut self, now: Time) {
         self.file.begin_task(now, || {
-            let pages = self.pages.iter().flat_map(|(&key, page)| {
-                let booked =
-                    page.references.iter().map(move |(&slot, &it)| KeptLine::Booked(key, slot, it));
-                [KeptLine::Barred(key, page.bar)].into_iter().chain(booked)
+            let pages = self.pages.iter().flat_map(|(&name, page)| {
+                let booked = page
+                    .references
+                    .iter()
+                    .map(move |(&slot, &it)| KeptLine::Booked(name, slot, it));
+                [KeptLine::Barred(name, page.bar)].into_iter().chain(booked)
             });
             [KeptLine::Forgotten(self.forgotten)].into_iter().chain(pages).collect()
         });
@@ -189,10 +194,10 @@ impl Keeper {
 
     fn recall(&mut self, line: KeptLine) {
         match line {
-            KeptLine::Booked(key, slot, reference) => {
-                self.pages.entry(key).or_default().book(slot, reference);
+            KeptLine::Booked(name, slot, reference) => {
+                self.pages.entry(name).or_default().book(slot, reference);
             }
-            KeptLine::Barred(key, bar) => self.pages.entry(key).or_default().bar = bar,
+            KeptLine::Barred(name, bar) => self.pages.entry(name).or_default().bar = bar,
             KeptLine::Forgotten(slot) => self.forgotten = slot,
         }
     }

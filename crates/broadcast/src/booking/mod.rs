@@ -31,7 +31,7 @@ const NOTICE: Duration = ms(1000);
 pub const HORIZON: Duration = ms(3000);
 const _: () = assert!(2 * NOTICE.as_millis() < HORIZON.as_millis());
 
-/// The most slots that a keeper holds for one key (B3).
+/// The most slots that a keeper holds on one page of a key (B3).
 pub const KEPT_SLOTS: usize = 128;
 
 /// The most coming slots that a leader has in hand. A keeper then drops none that the leader still asks for.

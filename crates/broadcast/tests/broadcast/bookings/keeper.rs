@@ -2,7 +2,7 @@
 
 use kestrel_broadcast::booking::KEPT_SLOTS;
 use kestrel_broadcast::booking::file::KeeperTask;
-use kestrel_link::cluster::ValidatorFile;
+use kestrel_link::cluster::{Cluster, ValidatorFile};
 use kestrel_link::io::counters::Counter;
 use kestrel_link::time::{WallOffset, ms};
 use kestrel_link::wire::booking::{Book, Reference};
@@ -209,6 +209,16 @@ fn a_transport_key_books_nothing_in_the_epoch_that_replaces_it() {
     next.validators[0].transport_key = Some(key(100).public());
     net.nodes[1].core.add_epoch(net.now, next).unwrap();
     assert_eq!([net.ask(1, 9), net.ask(1, 10)], [Booked, Nothing]);
+}
+
+#[test]
+fn what_a_thief_has_barred_in_a_fixed_set_ends_with_that_set() {
+    let mut net = quiet(by_consensus([1; 2]));
+    net.overfill(0, 1 << 60);
+    let ended = ValidatorFile { last_slot: Some(Slot(9)), ..by_consensus([1; 2]) };
+    net.cluster = Cluster::new(ended).unwrap().with_epoch(epoch(10, 19, &[1])).unwrap().into();
+    net.restart(1, 1);
+    assert_eq!([net.ask(2, 9), net.ask(2, 10)], [Refused, Booked]);
 }
 
 #[test]
