@@ -59,6 +59,7 @@ async fn a_transport_that_has_nowhere_to_keep_bookings_says_so_and_books_none() 
     clients[0].open_slot(Slot(1), clients[0].status().await.unwrap().key).await.unwrap();
     let refusal = clients[0].publish(Slot(1), None, "x").await.unwrap_err();
     assert!(refusal.message().contains("only 0% of the other validators' stake"), "{refusal}");
+    assert!(kestrel_api::client::made_no_block(&refusal));
 }
 
 #[tokio::test]
