@@ -11,3 +11,6 @@ Seven changes to the explorer came with [bug 1880](bugs/1880-fresh-seeds-with-la
 | `858b602a` lets a wait go on if every lane has stopped. | `AwaitBlock` ends with `NOT_FOUND` once the root has reached the slot, and with `UNAVAILABLE` once another lane's has. Otherwise it asks for a deadline. | A new excuse, and sound. It needs lanes, all of them stalled, no root at the slot, and no node with the block. Any answer would then be a guess, so the old demand was wrong. A block that any node has completed must still arrive. |
 | `0fb0349b` checks that completed versions are kept and proved. | E1 | It only adds checks, but looked for the witness only after a prune, which seldom follows a refusal. **Tightened:** each completed fork must have its witness after every restart. |
 | `1c89ba60` keeps the objects that a recovery writes. | A recovery that imports blocks moves segments. | A fault of the rig. No check changes, and whatever a recovery does wrong to the archive now reaches the node. |
+
+Of 2,700 fresh seeds with those rules, one failed, 8652035185. The first change had missed a second place where the model wiped its subscriber on `BeforeStart`, and then read on in the same stream.
+`Subscription::next` says that the stream goes on without the lacking roots, so the model now forgets only its root. It keeps more, and so demands no less.

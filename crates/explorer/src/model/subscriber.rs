@@ -100,6 +100,12 @@ impl Cursor {
 }
 
 impl Subscriber {
+    /// Goes on from a start after its root, which it returns. The stream does not repeat what it has told, such as that start's completion.
+    pub fn skip_roots(&mut self) -> Option<BlockRef> {
+        self.first_root = None;
+        self.root.take()
+    }
+
     /// Takes in an event, which it may have had before.
     pub fn learn(&mut self, ledger: &Ledger, event: &Event) -> Checked {
         match *event {
