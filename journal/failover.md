@@ -19,6 +19,7 @@ The crates' sources lost 1,656 lines and gained 395, and the refusals went from 
 | a term's number | The takeover's wall time in milliseconds, or one more than the latest known. A wiped or restored spare outbids terms that it has never heard of. | With a counter, a wiped spare begins term 1 and gives way to whichever old host comes back. Asking the peers first needs a message, and a spare that stands by is no member. |
 | a clock that is behind the latest term | The spare hears the old host, stands by, and wins at the second try. | To outbid by itself for a few seconds would make two takeovers in quick succession fight. |
 | a handover | The old host enters the bid's term, and waits for no disk. | Its floor used to go to the spare. That spread the floor of a wrong clock (870, 890), and bookings make it needless. |
+| a spare whose data folder is wiped | It stands by until the next `take-over`. | The record outside the folder let it go on by itself, and was the source of most rules. |
 | the spare's floor | The slot after the validator's latest block that it holds. It is only a second defence. | |
 | two copies in one term | Both go on, and warn. | If both stopped, anyone with the transport key could stop the validator (735). |
 
@@ -48,7 +49,8 @@ One keeper of four also loses its file and runs twice. A seed has 48 faults and 
 | run | result |
 | --- | --- |
 | seeds 0 to 305, on each schedule | no slot signed twice; all 1,836 takeovers signed within 3 s |
-| the same with the gate before the signature removed | MUTATION |
+| seeds 0 to 9 with the gate before the signature removed | a slot signed twice in every seed, on both schedules |
+| the scripts of 700, 702, 1280, 1560, 1562's hosts and 1760, with that gate removed | each has a slot signed twice. So have those of 1562's signer and 1644 if the validator does not book. |
 | real processes: two running copies for 40 s, at 15% loss, with wipes, pauses and splits (one run each) | without bookings, 4 of 53 slots signed twice; with them none, and 35 of 53 signed on the clock, 44 of 52 under consensus |
 
 The search missed a fault of liveness that a script showed by its count of signed slots: [a replaced host starved its successor](bugs/2110-a-replaced-host-starves-its-successor.md).

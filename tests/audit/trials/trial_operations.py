@@ -107,6 +107,9 @@ class SharedSigner(Signer):
 def with_spare(scene, shares_signer):
     """A stage, its validator 3, and a spare of that."""
     stage = Stage(dataclasses.replace(scene, followers=1), guarded=[3] * shares_signer, booking=[3])
+    for node in stage.validators:
+        # Under consensus, a transport books the slots of others only if it has this directory.
+        (node.folder / "node.key.terms").mkdir()
     host, spare = stage.validators[3], stage.extra
     spare.key, spare.is_member = host.key, True
     shutil.copy(host.folder / "node.key", spare.folder / "validator.key")
@@ -170,7 +173,7 @@ def test_failovers_with_a_shared_signer(request, scene, seed):
             take_over(stage, spare)
             host.start()
             faults.empty_disk(stage, spare)
-            wait_to_lead(stage, spare, time.time(), "a restart")
+            take_over(stage, spare)
             for node in host, spare, host:
                 stage.wait_for_progress()
                 take_over(stage, node)

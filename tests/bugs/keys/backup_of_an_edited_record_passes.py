@@ -42,7 +42,7 @@ def trial(folder: Path) -> tuple[bool, str]:
     assert signs(key, 40)
     sh("rm -r keys && cp -r backup keys")
     twice = signs(key, 40)
-    assert rig.CONTROL or signs(key, 60)
+    assert twice or rig.CONTROL or signs(key, 60)
     return twice, "the restored signer signed slot 40 again" if twice else "slot 40 was signed once"
 
 

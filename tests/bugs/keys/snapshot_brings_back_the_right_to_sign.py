@@ -74,7 +74,7 @@ def signer_trial(folder: Path) -> tuple[bool, str]:
     peer.stop(signal.SIGKILL)
     rig.start_unaware(peer)
     twice = signs(20)
-    assert signs(40)
+    assert twice or signs(40)
     return twice, "the signer signed slot 20 twice" if twice else "slot 20 was signed once"
 
 

@@ -54,6 +54,13 @@ def upgrade(folder: Path, has_signers: bool, books: bool) -> str | None:
     stop(peer, spare)
 
     rig.KESTREL = new
+    if has_signers:
+        spare.start()
+        rig.KESTREL = os.environ["RELEASED_KESTREL"]
+        spare.start_signer(net.signing_key(0))
+        assert spare.signer.wait(20) and "upgrade `kestrel sign`" in (spare.folder / "signer.log").read_text()
+        rig.KESTREL = new
+        spare.stop()
     rig.keep_apart(first, spare)
     start(*net.hosts)
     if any(signers(range(2, 8))):

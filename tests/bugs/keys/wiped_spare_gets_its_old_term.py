@@ -69,7 +69,7 @@ def trial(folder: Path) -> tuple[bool, str]:
         print(near.cli("take-over", check=False).said)
     since = net.slot()
     time.sleep(8)
-    assert max(signed(near) | signed(far)) > since + 5, "the validator has stopped leading"
+    assert signed(near) & signed(far) or max(signed(near) | signed(far)) > since + 5, "the validator has stopped leading"
     return net.judge({slot: [it.index for it in (near, far) if slot in signed(it)] for slot in signed(near) | signed(far)})
 
 
