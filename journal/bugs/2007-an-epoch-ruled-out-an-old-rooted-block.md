@@ -2,7 +2,7 @@
 
 - **Found by** a review of reworded promises. [Bug 847](847-the-documents-contradicted-each-other.md) had narrowed the proto to fit the code.
 - **Seen:** An epoch was compared with the first rooted block in its new slots, and with the 4,096 in memory. One that contradicted any other was accepted.
-  The test showed a second hole: if the epoch began before a late joiner's start, no stored block was compared at all.
+  By the code there was a second hole: if the epoch began before a late joiner's start, no stored block was compared at all.
 - **Cause:** The ledger has no disk, and its caller looked up one block.
 - **Fix:** The caller walks the index on the read thread, 1,024 blocks at a time, so neither packets nor other reads wait for a long chain. It tells the ledger which stretch of each lane it has compared.
   The ledger takes the epoch only if those stretches and its memory cover all rooted blocks. If the chain has outgrown them, at its root or by filling in, the caller compares the new parts and asks again.
