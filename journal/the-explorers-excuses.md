@@ -14,3 +14,7 @@ Seven changes to the explorer came with [bug 1880](bugs/1880-fresh-seeds-with-la
 
 Of 2,700 fresh seeds with those rules, one failed, 8652035185. The first change had missed a second place where the model wiped its subscriber on `BeforeStart`, and then read on in the same stream.
 `Subscription::next` says that the stream goes on without the lacking roots, so the model now forgets only its root. It keeps more, and so demands no less.
+
+Seed 8652134767 failed next. A folder had lost the segments with the record of its only move, and was recovered while a fault had taken every object out of its archive. The recovery reported the moved segments as incomplete,
+which was true, and nothing could have told it that they would come back. That is **a new excuse:** a reported segment that is not in the folder is explained if the archive has no object at all during a fault of it.
+Its author is the reader above, so it has had no second reading.
