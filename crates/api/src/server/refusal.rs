@@ -98,6 +98,7 @@ fn publish_code(error: &PublishError) -> Code {
         | PublishError::DiskFault
         | PublishError::Backlog
         | PublishError::OverCapacity(_)
+        | PublishError::NotSent(_)
         | PublishError::NotStored(_) => Code::Unavailable,
         PublishError::TooManyExpected => Code::ResourceExhausted,
         PublishError::NotOpen(_) => Code::Aborted,

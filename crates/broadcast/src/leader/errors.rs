@@ -74,6 +74,11 @@ pub enum PublishError {
     )]
     NotStored(Slot),
     #[error(
+        "the block for slot {0} was signed, but this node's link did not take all of its shreds in time; peers may \
+         lack it, and can fetch it only while this node runs; declare the link's true `link_mbit`"
+    )]
+    NotSent(Slot),
+    #[error(
         "this node stands by, and another host is the validator; to change that, call TakeOver \
          (Node::take_over), or run `kestrel take-over`"
     )]

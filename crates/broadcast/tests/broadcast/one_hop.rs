@@ -59,6 +59,21 @@ fn a_small_block_takes_one_hop_and_no_map() {
     }
 }
 
+// Bug 750.
+#[test]
+fn a_link_that_nobody_has_declared_or_measured_is_trusted_with_copies_of_only_a_tiny_block() {
+    let mut file = with_links(NODES, 0);
+    file.protocol.direct = true;
+    let mut net = Net::new(file);
+    (net.distance, net.jitter_micros) = (|_, _| HOP_MS, 100);
+    publish(&mut net, 0, 200);
+    let (_, _, sent) = publish(&mut net, 4, 200);
+    assert!(all_shreds_are_direct(&sent));
+    let (_, _, sent) = publish(&mut net, 8, 100_000);
+    let from_leader = sent.iter().filter(|it| it.from == 0).map(|it| it.body.wire_len());
+    assert!(from_leader.sum::<usize>() < 600_000, "the leader sent every member a copy");
+}
+
 #[test]
 fn the_wait_has_no_step_where_relays_take_over() {
     for mut net in clusters() {

@@ -226,6 +226,7 @@ impl InSlots for PublishError {
             | Self::Unopened(slot)
             | Self::NotOpen(slot)
             | Self::NotStored(slot)
+            | Self::NotSent(slot)
             | Self::NotBooked(slot, _)
             | Self::SpareWithoutBooking(slot)
             | Self::Signer(slot, _) => slot.renumber(lanes),

@@ -146,6 +146,10 @@ impl Host for Machine {
         self.outbox.mark()
     }
 
+    fn has_dropped_wave(&self, slot: kestrel_shred::Slot) -> bool {
+        self.outbox.has_dropped_wave(slot)
+    }
+
     fn address(&self) -> SocketAddr {
         self.listener.socket.address()
     }

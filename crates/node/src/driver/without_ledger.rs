@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kestrel_protocol::{Event, StandaloneEvent};
+use kestrel_protocol::{Event, PublishError, StandaloneEvent};
 use kestrel_shred::{BlockRef, Set};
 
 use super::core::{Core, Host};
@@ -10,7 +10,7 @@ use super::on_mail::answer;
 use crate::block::Block;
 use crate::reply::Replier;
 
-/// Shreds that a link has not taken for this long are as good as lost on it, so their block is called sent.
+/// Shreds that a link has not taken for this long are as good as lost on it.
 const LONGEST_TIME_TO_LEAVE: Duration = Duration::from_secs(2);
 
 impl<H: Host> Core<H> {
@@ -48,9 +48,17 @@ impl<H: Host> Core<H> {
         while let Some(&(block, ref mark, since)) = self.leaving.front()
             && (mark.is_passed() || self.now - since >= LONGEST_TIME_TO_LEAVE)
         {
+            let has_left = mark.is_passed() && !self.host.has_dropped_wave(block.slot);
             self.leaving.pop_front();
-            self.waiters.end_block(block.slot, Ok(block));
-            self.handle_event(Event::Sent(block));
+            if has_left {
+                self.waiters.end_block(block.slot, Ok(block));
+                self.handle_event(Event::Sent(block));
+            } else {
+                self.handle_event(Event::PublishFailed(
+                    block.slot,
+                    PublishError::NotSent(block.slot),
+                ));
+            }
         }
     }
 

@@ -56,7 +56,9 @@ pub fn address(node: usize) -> SocketAddr {
 }
 
 pub fn validator(node: usize, stake: u64) -> Validator {
-    Validator::new(key(node).public(), stake, address(node))
+    // Hardly any block goes directly over a link that is not declared.
+    let link_mbit = if std::env::var_os("NET_DIRECT").is_some() { 10_000 } else { 0 };
+    Validator { link_mbit, ..Validator::new(key(node).public(), stake, address(node)) }
 }
 
 /// A file in which node 0 leads every slot. Its blocks are relayed however small the cluster is, since a few nodes

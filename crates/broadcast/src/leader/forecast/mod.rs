@@ -203,8 +203,7 @@ fn direct_bytes(env: &Env, slot: Slot, situation: Situation) -> Vec<usize> {
     let first_set = block_bytes.min(env.cluster.settings().coding.set_bytes());
     let bytes = hops::wire_bytes(env, loss, block_bytes) * (members.len() - 1);
     let of_link = |mbit: u32| {
-        let link =
-            if mbit == 0 { pace::common_link(&env.cluster, slot) } else { Rate::mbit(mbit.into()) };
+        let link = if mbit == 0 { hops::UNKNOWN_LINK } else { Rate::mbit(mbit.into()) };
         let vantage = Vantage { link, loss, to_heads };
         bytes * usize::from(hops::is_direct_sooner(env, vantage, slot, outlook, (first_set, true)))
     };

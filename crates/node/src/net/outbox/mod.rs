@@ -17,6 +17,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use kestrel_protocol::{Body, Greeting, ValidatorIndex};
+use kestrel_shred::Slot;
 
 pub(crate) use self::pile::Datagrams;
 use self::pile::{Batch, OpenPile};
@@ -126,6 +127,11 @@ impl Outbox {
     /// Sets a mark after this turn's datagrams.
     pub(crate) fn mark(&self) -> SendMark {
         SendMark(Arc::downgrade(&self.next_mark))
+    }
+
+    /// Whether a shred of the first wave of `slot` has lately been dropped for want of room.
+    pub(crate) fn has_dropped_wave(&self, slot: Slot) -> bool {
+        self.sender.counters.dropped_waves().contains(&slot)
     }
 
     /// Sends the queued datagrams of each rank that takes no longer than `own_time`, and hands the others to

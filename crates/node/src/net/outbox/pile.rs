@@ -92,8 +92,12 @@ impl Pile {
 
     /// Appends the datagrams of one of its batches, end to end.
     pub(super) fn write_to(&self, batch: &Batch, out: &mut Vec<u8>) {
+        self.entries_of(batch).for_each(|entry| entry.write_to(out));
+    }
+
+    pub(super) fn entries_of(&self, batch: &Batch) -> impl Iterator<Item = &Datagrams> {
         let places = std::iter::successors(Some(batch.first), |&place| self.entries[place].1);
-        places.for_each(|place| self.entries[place].0.write_to(out));
+        places.map(|place| &self.entries[place].0)
     }
 }
 
