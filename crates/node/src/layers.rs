@@ -142,6 +142,15 @@ impl Layers {
         either!(self.begin_block(now, slot, parent))
     }
 
+    pub(crate) fn state_size(
+        &mut self,
+        now: Time,
+        slot: Slot,
+        len: usize,
+    ) -> Result<(), PublishError> {
+        either!(self.state_size(now, slot, len))
+    }
+
     pub(crate) fn serve_first(
         &mut self,
         now: Time,

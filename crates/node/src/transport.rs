@@ -192,6 +192,20 @@ impl Transport {
         Publisher::begin(self.mailer(), self.lanes(), self.view.place(slot)?, parent).await
     }
 
+    /// Like [`Self::begin_block`], for a block that will have exactly `len` bytes. If that is too many, nothing is signed,
+    /// and the slot may be begun again: it fails at once with [`TooLarge`](kestrel_protocol::PublishError::TooLarge), or
+    /// when its first set is due with [`OverCapacity`](kestrel_protocol::PublishError::OverCapacity). Both say what fits.
+    ///
+    /// A block that is given more bytes, or ends with fewer, fails with [`WrongSize`](kestrel_protocol::PublishError::WrongSize).
+    pub async fn begin_block_of_size(
+        &self,
+        slot: Slot,
+        parent: Option<BlockRef>,
+        len: usize,
+    ) -> Result<Publisher, Error> {
+        self.begin_block(slot, parent).await?.state_size(len).await
+    }
+
     /// Reads each block that is verified from now on, this node's own included. The blocks come from memory, so
     /// a full node gives them before they are on its disk. They come in any order of slots, and a leader that
     /// equivocates can have several in one slot.

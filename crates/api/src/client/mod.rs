@@ -189,7 +189,8 @@ impl Client {
         parent: Option<BlockRef>,
         bytes: impl Into<Bytes>,
     ) -> Result<BlockRef, Status> {
-        let mut publisher = self.begin_block(slot, parent);
+        let bytes = bytes.into();
+        let mut publisher = self.begin_block_of_size(slot, parent, bytes.len());
         publisher.append(bytes).await?;
         publisher.finish().await
     }
@@ -201,8 +202,10 @@ impl Client {
         parent: Option<BlockRef>,
         bytes: impl Into<Bytes>,
     ) -> Result<BlockRef, Status> {
+        let bytes = bytes.into();
+        let len = Some(bytes.len());
         let mut publisher =
-            Publisher::begin(self.stub(), self.token.as_ref(), slot, self.lane, parent, true);
+            Publisher::begin(self.stub(), self.token.as_ref(), slot, self.lane, parent, len, true);
         publisher.append(bytes).await?;
         publisher.finish().await
     }
@@ -210,7 +213,26 @@ impl Client {
     /// Starts to publish a block whose bytes are still to come, up to 1.5 s before its slot. If the
     /// node refuses the block, one of the publisher's later calls returns the error.
     pub fn begin_block(&self, slot: Slot, parent: Option<BlockRef>) -> Publisher {
-        Publisher::begin(self.stub(), self.token.as_ref(), slot, self.lane, parent, false)
+        Publisher::begin(self.stub(), self.token.as_ref(), slot, self.lane, parent, None, false)
+    }
+
+    /// The same for a block that will have exactly `len` bytes. If that is too many, it is refused before any of it is
+    /// signed, with the size that fits, and the slot may be begun again.
+    pub fn begin_block_of_size(
+        &self,
+        slot: Slot,
+        parent: Option<BlockRef>,
+        len: usize,
+    ) -> Publisher {
+        Publisher::begin(
+            self.stub(),
+            self.token.as_ref(),
+            slot,
+            self.lane,
+            parent,
+            Some(len),
+            false,
+        )
     }
 
     /// Follows the node's events, after a replay from the slot `from`, if one is given.

@@ -43,6 +43,7 @@ impl Publisher {
         slot: Slot,
         lane: Option<u32>,
         parent: Option<BlockRef>,
+        len: Option<usize>,
         return_when_signed: bool,
     ) -> Self {
         let (parts, rest) = mpsc::channel(WAITING_MESSAGES);
@@ -51,6 +52,7 @@ impl Publisher {
             lane,
             parent: parent.map(convert::given),
             return_when_signed,
+            length: len.map(|len| len as u64),
         });
         let all = tokio_stream::once(begin).chain(ReceiverStream::new(rest));
         let mut request = Request::new(all.map(|part| PublishRequest { part: Some(part) }));

@@ -90,6 +90,7 @@ fn publish_code(error: &PublishError) -> Code {
         }
         PublishError::BadParent
         | PublishError::TooLarge(_)
+        | PublishError::WrongSize { .. }
         | PublishError::NotMember(_)
         | PublishError::TooManyServedFirst(_) => Code::InvalidArgument,
         PublishError::NotReady

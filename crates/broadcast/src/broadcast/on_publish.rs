@@ -129,6 +129,12 @@ impl Broadcast {
         Ok(())
     }
 
+    /// Gives the size that an open block will have, so that one which is too large is refused before any of it is
+    /// signed. The slot may then be begun again. A block that ends up with another size is aborted.
+    pub fn state_size(&mut self, link: &Link, slot: Slot, len: usize) -> Result<(), PublishError> {
+        self.leader.state_size(&link.env, slot, len)
+    }
+
     /// Adds bytes to an open block. Going over the limit on its size aborts it.
     pub fn append(&mut self, link: &Link, slot: Slot, bytes: &[u8]) -> Result<(), PublishError> {
         self.leader.append(&link.env, slot, bytes)

@@ -54,11 +54,15 @@ pub enum PublishError {
     )]
     Backlog,
     #[error(
-        "the network is still carrying earlier blocks, and nothing of this one was signed; it carries {0} bytes in a slot, so keep blocks within the status's `capacity_bytes_per_second`"
+        "the network is still carrying earlier blocks, or this one is too large to leave in time, and nothing of it was signed; it carries {0} bytes in a slot, so keep blocks within the status's `capacity_bytes_per_second`"
     )]
     OverCapacity(usize),
     #[error("the block is larger than its epoch's limit of {0} bytes")]
     TooLarge(usize),
+    #[error(
+        "the block was begun with a size of {stated} bytes, and was given {given}, so it has been abandoned"
+    )]
+    WrongSize { stated: usize, given: usize },
     #[error(
         "{0} cannot be served first, because the block's epoch does not list it; `kestrel peers` shows the members"
     )]

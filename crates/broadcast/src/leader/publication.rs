@@ -59,6 +59,10 @@ pub(super) struct Publication {
     is_signer_slow: bool,
     /// All the bytes that the client has given.
     pub(super) len: usize,
+    /// All the bytes that the client has said that it will give.
+    pub(super) stated_len: Option<usize>,
+    /// Whether that size was refused, which leaves the slot free for a smaller block.
+    pub(super) is_size_refused: bool,
     /// Whether the store has confirmed that this node leads the slot (L1).
     pub(super) is_recorded: bool,
     /// The block, once its first wave has been sent.
@@ -76,6 +80,8 @@ impl Publication {
             requested: VecDeque::new(),
             is_signer_slow: false,
             len: 0,
+            stated_len: None,
+            is_size_refused: false,
             is_recorded: false,
             sent: None,
             served_first: Vec::new(),
@@ -120,8 +126,11 @@ impl Publication {
 
     /// What is to be expected of this block, where `usual` is expected of one that has not been begun.
     pub(super) fn outlook(&self, usual: Outlook) -> Outlook {
-        match self.feed {
-            Feed::Open => Outlook { likely_bytes: self.len.max(usual.likely_bytes), ..usual },
+        match (self.feed, self.stated_len) {
+            (Feed::Open, Some(len)) => Outlook { likely_bytes: len, most_bytes: len, ..usual },
+            (Feed::Open, None) => {
+                Outlook { likely_bytes: self.len.max(usual.likely_bytes), ..usual }
+            }
             _ => Outlook::of_given(self.len),
         }
     }

@@ -255,6 +255,11 @@ impl Standalone {
         self.at(now, |broadcast, link| broadcast.serve_first(link, slot, keys))
     }
 
+    /// See [`Broadcast::state_size`].
+    pub fn state_size(&mut self, now: Time, slot: Slot, len: usize) -> Result<(), PublishError> {
+        self.at(now, |broadcast, link| broadcast.state_size(link, slot, len))
+    }
+
     /// See [`Broadcast::append`].
     pub fn append_block(
         &mut self,

@@ -119,21 +119,36 @@ fn a_leader_without_heads_refuses_a_block_whose_copies_cannot_leave_in_time() {
     assert!(net.nodes[0].saw(&Event::Sent(slow)));
 }
 
-// Bug 832. The first set is signed before the block's size is known.
-#[test]
-#[should_panic(expected = "the block is not refused for its size")]
-fn a_streamed_block_that_outgrows_the_links_is_refused_for_its_size() {
-    let mut net = Net::new(with_links(4, 20));
-    net.run_to_slot(0);
+/// Streams a block of `len` bytes in slot 0 in eight parts, with its size stated.
+fn stream_with_size(net: &mut Net, len: usize) {
     net.with(0, |it, now| it.begin_block(now, Slot(0), None)).unwrap();
-    for part in 0..8 {
-        _ = net.with(0, |it, now| it.append_block(now, Slot(0), bytes(1_000_000, part).into()));
+    net.with(0, |it, now| it.state_size(now, Slot(0), len)).unwrap();
+    for part in bytes(len, 0).chunks(len.div_ceil(8)) {
+        _ = net.with(0, |it, now| it.append_block(now, Slot(0), part.to_vec().into()));
         net.run(45);
     }
     _ = net.with(0, |it, now| it.finish_block(now, Slot(0)));
-    net.run(3500);
-    let refusal = |it: &Event| matches!(it, Event::PublishFailed(_, PublishError::OverCapacity(_)));
-    assert!(net.nodes[0].when(refusal).is_some(), "the block is not refused for its size");
+}
+
+// Bug 832.
+#[test]
+fn a_streamed_block_that_outgrows_the_links_is_refused_for_its_size() {
+    let mut net = Net::new(with_links(4, 20));
+    net.run_to_slot(0);
+    net.record();
+    stream_with_size(&mut net, 8_000_000);
+    let fitting = net.nodes[0].events.iter().find_map(|(_, it)| match *it {
+        Event::PublishFailed(_, PublishError::OverCapacity(bytes)) => Some(bytes),
+        _ => None,
+    });
+    let fitting = fitting.expect("the block is not refused for its size");
+    assert!(net.recorded().iter().all(|it| shred_in(&it.body).is_none()));
+
+    stream_with_size(&mut net, fitting);
+    net.run(1500);
+    let is_it =
+        |it: &Event| matches!(it, Event::Complete { info, .. } if info.len as usize == fitting);
+    assert!(net.nodes.iter().all(|node| node.when(is_it).is_some()), "{fitting} bytes");
 }
 
 // Bug 1204. What is left of a signed block 2.5 s after its slot leaves in one burst, or not at all.

@@ -46,8 +46,7 @@ pub async fn run(args: Args) -> Outcome {
     let bytes = Bytes::from(read_input(&args.file)?);
     let client = args.node.open().await?;
     let (len, limit) = (bytes.len(), client.status().await?.max_block_bytes);
-    // Check the size here, because the node would find out only after it had signed part of the
-    // block and spent the slot.
+    // The node would say so too, but only after the wait for its slot.
     ensure!(len <= limit, "the block is {len} bytes, and the current epoch allows at most {limit}");
     let mut outcome = args.publish(&client, bytes.clone()).await?;
     for _ in 1..TRIES {
@@ -72,7 +71,7 @@ impl Args {
         };
         let len = bytes.len();
         let published = async {
-            let mut publisher = client.begin_block(slot, parent);
+            let mut publisher = client.begin_block_of_size(slot, parent, len);
             if !self.serve_first.is_empty() {
                 publisher.serve_first(&self.serve_first).await?;
             }

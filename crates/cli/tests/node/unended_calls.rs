@@ -58,6 +58,36 @@ async fn a_publish_that_is_refused_before_its_finish_says_that_it_has_made_no_bl
     }
 }
 
+// Bug 832.
+#[tokio::test]
+async fn a_block_is_held_to_the_size_with_which_it_was_begun() {
+    let options = "--nodes 1 --consensus-slots --slot-ms 120000 --max-block-bytes 500000";
+    let (_net, clients) = Devnet::with_options(1, options).launch().await;
+    let (client, key) = (&clients[0], clients[0].status().await.unwrap().key);
+    client.allow_signing_from(Slot(0)).await.unwrap();
+    let publish = async |slot, stated, given| {
+        client.open_slot(Slot(slot), key).await.unwrap();
+        let mut publisher = client.begin_block_of_size(Slot(slot), None, stated);
+        publisher.append(vec![7; given]).await?;
+        publisher.finish().await
+    };
+    for (slot, stated, given, words) in [
+        (1, 400_000, 399_999, "a size of 400000 bytes, and was given 399999"),
+        (2, 400_000, 400_001, "a size of 400000 bytes, and was given 400001"),
+        (3, 0, 1, "a size of 0 bytes"),
+        (3, 500_001, 500_001, "limit of 500000 bytes"),
+        (3, usize::MAX, 0, "limit of 500000 bytes"),
+    ] {
+        let failure = publish(slot, stated, given).await.unwrap_err();
+        assert!(failure.code() == Code::InvalidArgument && made_no_block(&failure), "{failure}");
+        assert!(failure.message().contains(words), "{failure}");
+    }
+    // Nothing of that slot has been signed.
+    let block = publish(3, 500_000, 500_000).await.unwrap();
+    let blocks = client.forks().await.unwrap().blocks;
+    assert_eq!(Vec::from_iter(blocks.iter().map(|(info, _)| info.block)), [block]);
+}
+
 #[tokio::test]
 async fn blocks_that_a_client_has_yet_to_read_hold_up_none_of_its_other_calls() {
     let options = "--nodes 1 --consensus-slots --slot-ms 120000";

@@ -44,6 +44,7 @@ pub(crate) enum Command {
         begun: Replier<()>,
         outcome: Replier<BlockRef>,
     },
+    StateSize(Attempt, usize, Replier<()>),
     ServeFirst(Attempt, Vec<PublicKey>, Replier<()>),
     /// These three report any failure through the `outcome` of their attempt.
     AppendBlock(Attempt, Bytes),

@@ -241,6 +241,7 @@ impl InSlots for PublishError {
             | Self::Backlog
             | Self::OverCapacity(_)
             | Self::TooLarge(_)
+            | Self::WrongSize { .. }
             | Self::NotMember(_)
             | Self::TooManyServedFirst(_)
             | Self::TooManyExpected

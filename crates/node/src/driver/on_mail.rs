@@ -43,6 +43,11 @@ impl<H: Host> Core<H> {
             Command::BeginBlock { attempt, parent, begun, outcome } => {
                 answer(begun, self.begin_block(attempt, parent, outcome));
             }
+            Command::StateSize(attempt, len, taken) => {
+                self.continue_block(attempt, |it| {
+                    it.protocol.state_size(now, attempt.slot, len).map(|()| answer(taken, Ok(())))
+                });
+            }
             Command::ServeFirst(attempt, keys, reply) => {
                 let named = match self.waiters.is_publishing(attempt) {
                     true => self.protocol.serve_first(now, attempt.slot, &keys),

@@ -60,6 +60,12 @@ impl Protocol {
         result
     }
 
+    /// Gives the size that an open block will have, so that one which is too large is refused before any of it is signed.
+    pub fn state_size(&mut self, now: Time, slot: Slot, len: usize) -> Result<(), PublishError> {
+        self.advance_to(now);
+        self.broadcast.state_size(&self.link, slot, len)
+    }
+
     /// Adds bytes to an open block. Going over the limit on its size aborts it.
     pub fn append_block(
         &mut self,
