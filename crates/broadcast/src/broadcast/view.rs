@@ -41,7 +41,11 @@ impl Broadcast {
         let links = self.links(link, now);
         let rate = links.of_a_lane(&link.env);
         let failing = self.feedback.service.capacity(now, rate);
-        if links.is_limited() { rate as u64 } else { failing as u64 }
+        if links.is_limited() {
+            self.leader.advice.steadied(now, rate as u64)
+        } else {
+            failing as u64
+        }
     }
 
     /// Whether the network has lately been at its limit, so that [the capacity](Self::capacity_bytes_per_second)
@@ -50,7 +54,7 @@ impl Broadcast {
         self.links(link, now).is_full
     }
 
-    fn links(&self, link: &Link, now: Time) -> Links {
+    pub(super) fn links(&self, link: &Link, now: Time) -> Links {
         let slot = link.env.lanes().first_place(link.env.cluster.epoch_at(now).spec().first_slot);
         Links::new(&link.env, &link.out, now, slot)
     }

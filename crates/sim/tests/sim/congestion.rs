@@ -86,7 +86,6 @@ fn an_overloaded_network_delivers_most_of_what_it_carries_and_says_how_much_that
 
 // Bug 717.
 #[test]
-#[should_panic(expected = "over 30% out")]
 fn every_figure_for_the_capacity_of_an_overloaded_network_is_near_the_truth() {
     for seed in 5..35 {
         let seed = format!("seed={seed}");
