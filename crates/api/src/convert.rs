@@ -165,7 +165,12 @@ impl TryFrom<proto::FeedStatus> for FeedStatus {
 impl From<&PathReport> for proto::PathReport {
     fn from(paths: &PathReport) -> Self {
         let narrow = paths.narrow.iter().map(ToString::to_string).collect();
-        Self { wide: paths.wide as u32, narrow, own_link: paths.is_own_link }
+        Self {
+            wide: paths.wide as u32,
+            narrow,
+            own_link: paths.is_own_link,
+            spoils_batches: paths.spoils_batches,
+        }
     }
 }
 
@@ -175,7 +180,12 @@ impl TryFrom<proto::PathReport> for PathReport {
     fn try_from(paths: proto::PathReport) -> Result<Self, Status> {
         let narrow = paths.narrow.iter().map(|address| address.parse()).collect::<Result<_, _>>();
         let narrow = narrow.map_err(|_| Status::invalid_argument("narrow must hold addresses"))?;
-        Ok(Self { wide: paths.wide as usize, narrow, is_own_link: paths.own_link })
+        Ok(Self {
+            wide: paths.wide as usize,
+            narrow,
+            is_own_link: paths.own_link,
+            spoils_batches: paths.spoils_batches,
+        })
     }
 }
 

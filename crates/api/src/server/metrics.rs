@@ -232,6 +232,11 @@ fn gauges(status: &Status, stats: &Stats) -> Vec<(&'static str, &'static str, f6
             status.paths.narrow.len() as f64,
         ),
         (
+            "spoilt_batches",
+            "1 while GSO is off because this machine spoils batches.",
+            status.paths.spoils_batches.into(),
+        ),
+        (
             "narrow_link",
             "1 while the node's own link loses full-size datagrams; raise its MTU.",
             status.paths.is_own_link.into(),

@@ -111,7 +111,7 @@ pub(super) fn state(status: &NodeStatus) -> String {
         Some(why) => format!("{state}; its latest slot was not booked: {why}"),
         None => state,
     };
-    let state = match status.paths.fault() {
+    let state = match status.paths.fault().or_else(|| status.paths.batch_fault()) {
         Some((cause, fix)) => format!("{state}; {cause}; {fix}"),
         None => state,
     };
@@ -225,7 +225,7 @@ fn disk_as_text(status: &NodeStatus) -> String {
 }
 
 fn paths_as_json(paths: &PathReport) -> serde_json::Value {
-    json!({ "wide": paths.wide, "narrow": paths.narrow, "own_link": paths.is_own_link })
+    json!({ "wide": paths.wide, "narrow": paths.narrow, "own_link": paths.is_own_link, "spoils_batches": paths.spoils_batches })
 }
 
 fn feed_as_json(feed: &FeedStatus) -> serde_json::Value {

@@ -11,13 +11,14 @@ use std::time::{Duration, Instant};
 
 use kestrel_api::Client;
 use kestrel_api::client::NodeStatus;
-use kestrel_node::net::Socket;
+use kestrel_node::net::{GsoBatch, Inbox, Socket};
 use kestrel_node::quic::is_other_format;
 use kestrel_node::{Config, address_advice, bind_for, default_bind, other_format_advice};
 use kestrel_protocol::{
-    Authenticator, Body, Cluster, MAX_DATAGRAM_BYTES, Member, Message, NodeKeys, Nonce, Packet,
-    PathCheck, PathReport, PathWidth, ProcessId, Time, ValidatorIndex,
+    Authenticator, Batching, Body, Cluster, Member, Message, NodeKeys, Nonce, Packet, PathCheck,
+    PathReport, PathWidth, ProcessId, Time, ValidatorIndex,
 };
+use tokio::io::Interest;
 use tokio::net::UdpSocket;
 use tokio::time::{sleep, timeout};
 
@@ -103,8 +104,8 @@ async fn probe<'a>(config: &'a Config, file: &NodeFile) -> Result<Prober<'a>, Fi
     }
     let listed = cluster.address(me, now());
     let bind = config.bind.or(config.public_address.map(bind_for)).unwrap_or(usual);
-    let socket = match listen_on(bind, config.socket_buffer_bytes) {
-        Ok(socket) => socket,
+    let (batched, socket) = match listen_on(bind, config) {
+        Ok(sockets) => sockets,
         Err(error) => return Err(cannot_bind(file, bind, error).await),
     };
     if let Some(moved) = config.public_address.filter(|&it| it != listed) {
@@ -121,6 +122,8 @@ async fn probe<'a>(config: &'a Config, file: &NodeFile) -> Result<Prober<'a>, Fi
         cluster,
         listed,
         socket,
+        batched,
+        inbox: Inbox::default(),
         auth,
         peers,
         round_trips,
@@ -135,10 +138,11 @@ async fn probe<'a>(config: &'a Config, file: &NodeFile) -> Result<Prober<'a>, Fi
     Ok(prober)
 }
 
-/// Binds as a node would, so that an IPv6 socket serves IPv4 too whatever the system's default.
-fn listen_on(address: SocketAddr, buffer_bytes: usize) -> io::Result<UdpSocket> {
-    let socket = Socket::bind(address, buffer_bytes, false)?;
-    UdpSocket::from_std(socket.as_fd().try_clone_to_owned()?.into())
+/// Binds as a node would, with its offloads, and so that an IPv6 socket serves IPv4 too. Both handles are of one socket.
+fn listen_on(address: SocketAddr, config: &Config) -> io::Result<(Socket, UdpSocket)> {
+    let batched = Socket::bind(address, config.socket_buffer_bytes, config.offloads)?;
+    let socket = UdpSocket::from_std(batched.as_fd().try_clone_to_owned()?.into())?;
+    Ok((batched, socket))
 }
 
 async fn cannot_bind(file: &NodeFile, bind: SocketAddr, error: io::Error) -> Finding {
@@ -163,6 +167,9 @@ struct Prober<'a> {
     /// Where the peers send their answers.
     listed: SocketAddr,
     socket: UdpSocket,
+    /// The same socket, for GSO and GRO.
+    batched: Socket,
+    inbox: Inbox,
     auth: Authenticator,
     peers: Vec<Member>,
     /// The round-trip time of each peer that has answered.
@@ -174,7 +181,7 @@ struct Prober<'a> {
     nonce_offsets: BTreeMap<ValidatorIndex, u64>,
     /// A peer that has sent a datagram of another wire format, and that format.
     other_format: Option<(SocketAddr, u8)>,
-    /// The path checks that are under way.
+    /// The path checks that are under way or over.
     checks: BTreeMap<ValidatorIndex, PathCheck>,
 }
 
@@ -204,51 +211,76 @@ impl Prober<'_> {
                 break;
             }
         }
+        report.spoils_batches = PathCheck::are_batches_spoilt(self.checks.values()) == Some(true);
         report
     }
 
     async fn run_checks(&mut self, peers: &[Member]) {
-        self.checks =
-            peers.iter().map(|peer| (peer.index, PathCheck::new(now(), now().0))).collect();
-        while self.checks.values().any(|check| check.width().is_none()) {
+        self.checks.extend(peers.iter().map(|peer| (peer.index, PathCheck::new(now(), now().0))));
+        while !self.checks.values().all(PathCheck::is_over) {
             for peer in peers {
                 let offset = self.nonce_offsets.get(&peer.index).copied().unwrap_or(0);
-                for probe in self.checks.get_mut(&peer.index).expect("each has a check").step() {
-                    let nonce = Nonce(now().0.wrapping_add(offset));
-                    self.send(peer, Message::PathProbe(nonce, probe)).await;
+                let probes = self.checks.get_mut(&peer.index).expect("each has a check").step();
+                let message =
+                    |probe| Message::PathProbe(Nonce(now().0.wrapping_add(offset)), probe);
+                let messages = Vec::from_iter(probes.into_iter().map(message));
+                if !self.send_as_batch(peer, &messages) {
+                    for message in messages {
+                        self.send(peer, message).await;
+                    }
                 }
             }
             let _over = timeout(PathCheck::STEP, self.listen()).await;
         }
     }
 
+    /// Sends the `messages` with GSO, if a node would try that, and returns whether the kernel has taken them.
+    fn send_as_batch(&self, peer: &Member, messages: &[Message]) -> bool {
+        let packets =
+            Vec::from_iter(messages.iter().map(|it| self.auth.seal(peer.index, it.encode())));
+        let bytes = &Vec::from_iter(packets.iter().flat_map(Packet::to_bytes));
+        let (to, from) = (self.batched.route(peer.address), None);
+        self.batched.has_gso()
+            && packets.len() > 1
+            && packets.iter().all(|it| it.body.batching() == Batching::OnTrial)
+            && self
+                .batched
+                .send(&[GsoBatch { to, from, bytes, datagram_len: packets[0].wire_len() }])
+                .is_ok()
+    }
+
     async fn send(&self, peer: &Member, message: Message) {
         let packet = self.auth.seal(peer.index, message.encode());
-        let to = match (self.socket.local_addr(), peer.address) {
-            (Ok(SocketAddr::V6(_)), SocketAddr::V4(v4)) => {
-                (v4.ip().to_ipv6_mapped(), v4.port()).into()
-            }
-            _ => peer.address,
-        };
         // A failure to send is ignored, because that peer will be reported as silent.
-        let _ = self.socket.send_to(&packet.to_bytes(), to).await;
+        let _ = self.socket.send_to(&packet.to_bytes(), self.batched.route(peer.address)).await;
+    }
+
+    /// Waits for datagrams, and returns those that are not empty with their sources.
+    async fn receive(&mut self) -> Vec<(SocketAddr, Vec<u8>)> {
+        let read = self.socket.async_io(Interest::READABLE, || {
+            self.batched.receive(&mut self.inbox);
+            self.inbox.datagrams().next().map(drop).ok_or(io::ErrorKind::WouldBlock.into())
+        });
+        let _only_fails_at_a_shutdown = read.await;
+        let arrived = self.inbox.with_sources().filter(|(_, datagram)| !datagram.is_empty());
+        arrived.map(|(&from, datagram)| (from, datagram.to_vec())).collect()
     }
 
     async fn listen(&mut self) {
-        let mut datagram = [0; MAX_DATAGRAM_BYTES];
         loop {
-            let Ok((len @ 1.., from)) = self.socket.recv_from(&mut datagram).await else {
-                continue;
-            };
-            let from = SocketAddr::new(from.ip().to_canonical(), from.port());
-            if is_other_format(datagram[0]) && self.peers.iter().any(|peer| peer.address == from) {
-                self.other_format = Some((from, datagram[0]));
-            } else if let Ok(packet) = Packet::parse(&datagram[..len])
-                && let Some(from) = self.auth.open(self.cluster, now(), &packet)
-                && let Body::Message(message) = &packet.body
-                && let Ok(message) = Message::parse(message)
-            {
-                self.note(from, message).await;
+            for (from, datagram) in self.receive().await {
+                let from = SocketAddr::new(from.ip().to_canonical(), from.port());
+                if is_other_format(datagram[0])
+                    && self.peers.iter().any(|peer| peer.address == from)
+                {
+                    self.other_format = Some((from, datagram[0]));
+                } else if let Ok(packet) = Packet::parse(&datagram)
+                    && let Some(from) = self.auth.open(self.cluster, now(), &packet)
+                    && let Body::Message(message) = &packet.body
+                    && let Ok(message) = Message::parse(message)
+                {
+                    self.note(from, message).await;
+                }
             }
         }
     }

@@ -1,8 +1,9 @@
-//! Finding the paths that lose full-size datagrams, so that the operator can be told. Nothing else depends on it.
+//! Finding the paths that lose full-size datagrams, so that the operator can be told, and whether this machine
+//! spoils GSO batches, so that the driver can do without them.
 //!
 //! Such a path passes every request and answer but no block, so its two ends look sound to each other. A node
 //! checks a few paths in each *round*: the next ones in turn, and those that were narrow in the round before.
-//! Its report is always that of one round, and so never holds an old result.
+//! Its report is always that of one round, and so never names a path for an old result.
 
 pub mod check;
 pub mod report;
@@ -74,7 +75,7 @@ impl Paths {
             }
         }
         self.wake_at = env.now + PathCheck::STEP;
-        if self.checks.values().all(|check| check.width().is_some()) {
+        if self.checks.values().all(PathCheck::is_over) {
             self.end_round(env, out);
             self.wake_at = env.now + if self.report.checked() > 0 { REST } else { SHORT_REST };
         }
@@ -104,7 +105,12 @@ impl Paths {
             false => Some(env.cluster.address(peer, env.now)),
         };
         let addresses = self.narrow.iter().filter_map(address).collect();
-        self.report = PathReport::new(found(PathWidth::Wide).count(), addresses);
+        let spoils_batches =
+            PathCheck::are_batches_spoilt(checks.values()).unwrap_or(self.report.spoils_batches);
+        self.report = PathReport {
+            spoils_batches,
+            ..PathReport::new(found(PathWidth::Wide).count(), addresses)
+        };
         // Peers that were chosen for their narrow paths say nothing of the others, who may only be down.
         let narrow_in_turn = self.in_turn.iter().filter(|peer| self.narrow.contains(peer));
         self.report.is_own_link &= narrow_in_turn.count() > 1;

@@ -16,17 +16,28 @@ pub struct PathReport {
     pub narrow: Vec<SocketAddr>,
     /// Whether the fault is in this node's own link: several paths are narrow, and none is wide.
     pub is_own_link: bool,
+    /// Whether this machine's GSO batches are lost on most paths that carry lone datagrams. A node then sends none.
+    pub spoils_batches: bool,
 }
 
 impl PathReport {
     /// The report on peers that were chosen without regard to their paths.
     pub fn new(wide: usize, narrow: Vec<SocketAddr>) -> Self {
-        Self { wide, is_own_link: wide == 0 && narrow.len() > 1, narrow }
+        Self { wide, is_own_link: wide == 0 && narrow.len() > 1, narrow, spoils_batches: false }
     }
 
     /// How many paths it covers.
     pub fn checked(&self) -> usize {
         self.wide + self.narrow.len()
+    }
+
+    /// What to tell of [spoilt batches](Self::spoils_batches).
+    pub fn batch_fault(&self) -> Option<(String, String)> {
+        let cause = "this machine's GSO batches are lost, and lone datagrams pass, so the node sends without GSO, \
+                     which takes more CPU";
+        let fix = "update the kernel or the network card's driver, try `ethtool -K DEVICE tx-udp-segmentation off`, \
+                   or set `offloads = false`";
+        self.spoils_batches.then(|| (cause.into(), fix.into()))
     }
 
     /// What is wrong and how to fix it, for people to read; `None` if no path is narrow.

@@ -10,6 +10,7 @@ use crate::wire::feedback::Report;
 use crate::wire::fields::{array, slot};
 use crate::wire::lease::{Follow, Offer, Trace};
 use crate::wire::nonce::{Nonce, ProcessId};
+use crate::wire::packet::MAX_DATAGRAM_BYTES;
 use crate::wire::packet::{Body, Route};
 use crate::wire::path_probe::PathProbe;
 use crate::wire::relay_map::{RelayMapId, RelayMapPart};
@@ -185,10 +186,31 @@ pub enum Flow {
     Feed,
 }
 
+/// When datagrams share a GSO batch. Only those of one kind do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Batching {
+    /// Unless this machine is known to spoil batches.
+    IfSound,
+    /// Even then, since they are the probes that show it.
+    OnTrial,
+    /// Never, so that their loss says nothing of either end's batches.
+    Never,
+}
+
 impl Body {
     /// Whether it is a [`Message::Vote`].
     pub fn is_vote(&self) -> bool {
         matches!(self, Self::Message(bytes) if bytes.starts_with(&[VOTE]))
+    }
+
+    /// How a driver may join it with other datagrams of its length.
+    pub fn batching(&self) -> Batching {
+        let Self::Message(bytes) = self else { return Batching::IfSound };
+        match bytes.first() {
+            Some(&PATH_PROBE) if self.wire_len() == MAX_DATAGRAM_BYTES => Batching::OnTrial,
+            Some(&(PATH_PROBE | PATH_ECHO)) => Batching::Never,
+            _ => Batching::IfSound,
+        }
     }
 
     pub fn flow(&self) -> Flow {

@@ -21,6 +21,7 @@ pub(super) struct EventLog {
     next_behind: Time,
     next_unserved: Time,
     next_narrow: Time,
+    spoils_batches: bool,
     next_unconfirmed: Option<Time>,
     /// How many sets had been dropped for the disk's sake when that was last logged, and when it may be again.
     unstored: (u64, Time),
@@ -38,6 +39,13 @@ impl EventLog {
     }
 
     pub(super) fn note_paths(&mut self, now: Time, paths: &PathReport) {
+        if std::mem::replace(&mut self.spoils_batches, paths.spoils_batches) != paths.spoils_batches
+        {
+            match paths.batch_fault() {
+                Some((cause, fix)) => tracing::warn!("{cause}; {fix}"),
+                None => tracing::info!("GSO batches pass again, so the node sends them"),
+            }
+        }
         if now >= self.next_narrow
             && let Some((cause, fix)) = paths.fault()
         {

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use kestrel_protocol::Unresolved;
+use kestrel_protocol::{Batching, Unresolved};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use socket2::{Domain, SockRef, Type};
 
@@ -64,6 +64,7 @@ pub struct Socket {
     sending: Sending,
     address: SocketAddr,
     gso: AtomicBool,
+    spoils_batches: AtomicBool,
     gro: bool,
     overflows: Mutex<Overflows>,
 }
@@ -91,7 +92,15 @@ impl Socket {
         let gso = AtomicBool::new(offloads && os::has_gso(&udp));
         let gro = offloads && os::enable_gro(&udp);
         let (sending, overflows) = (Sending::new(udp.clone()), Mutex::default());
-        Ok(Self { address: udp.local_addr()?, sending, udp, gso, gro, overflows })
+        Ok(Self {
+            address: udp.local_addr()?,
+            sending,
+            udp,
+            gso,
+            spoils_batches: false.into(),
+            gro,
+            overflows,
+        })
     }
 
     /// The address to which the socket is bound.
@@ -152,7 +161,22 @@ impl Socket {
 
     /// Whether a [`GsoBatch`] may hold several datagrams.
     pub fn has_gso(&self) -> bool {
+        self.joins(Batching::IfSound)
+    }
+
+    /// Whether datagrams of this kind are sent in batches.
+    pub(super) fn joins(&self, batching: Batching) -> bool {
         self.gso.load(Relaxed)
+            && match batching {
+                Batching::IfSound => !self.spoils_batches.load(Relaxed),
+                Batching::OnTrial => true,
+                Batching::Never => false,
+            }
+    }
+
+    /// Turns GSO off for as long as this machine spoils batches.
+    pub(crate) fn note_batches(&self, are_spoilt: bool) {
+        self.spoils_batches.store(are_spoilt, Relaxed);
     }
 
     /// Turns GSO off for good, and returns whether it was on.

@@ -1,6 +1,6 @@
 //! Paths that lose full-size datagrams, and pass short ones.
 
-use kestrel_protocol::{Body, MAX_DATAGRAM_BYTES, Message, Nonce, PathProbe, PathReport};
+use kestrel_protocol::{Batching, Body, MAX_DATAGRAM_BYTES, Message, Nonce, PathProbe, PathReport};
 
 use crate::followers::{follower, open_net};
 use crate::net::*;
@@ -82,6 +82,48 @@ fn a_follower_checks_the_paths_to_its_upstreams() {
     narrow(&mut net, |from, to| (from, to) == (1, 3));
     net.run(2 * ROUND_MS);
     assert_eq!(report(&net, node), PathReport::new(1, vec![address(1)]));
+}
+
+/// Drops the probes that would leave as a batch between the ends that `is_spoilt` picks. The first of
+/// a batch is not known for one yet, so only the second is dropped.
+fn spoil_batches(net: &mut Net, is_spoilt: fn(usize, usize) -> bool) {
+    let mut latest = std::collections::BTreeMap::new();
+    net.meddler = Box::new(move |from, to, body| {
+        let Some(Message::PathProbe(nonce, _)) = message(&body) else { return Some(body) };
+        let is_joined = body.batching() == Batching::OnTrial
+            && latest.insert((from, to), nonce.0).is_some_and(|it| nonce.0.abs_diff(it) < 1000);
+        (!is_joined || !is_spoilt(from, to)).then_some(body)
+    });
+}
+
+fn spoilers(net: &Net) -> Vec<usize> {
+    (0..net.nodes.len()).filter(|&node| report(net, node).spoils_batches).collect()
+}
+
+// Bug 2005.
+#[test]
+fn a_node_whose_batches_are_lost_knows_it_until_they_pass_again() {
+    for (nodes, loss) in [(2, 0.0), (12, 0.15)] {
+        let mut net = watching(Net::of(nodes));
+        net.loss = loss;
+        spoil_batches(&mut net, |from, _| from == 1);
+        net.run(ROUND_MS);
+        assert_eq!(spoilers(&net), [1]);
+        spoil_batches(&mut net, |_, _| false);
+        net.run(ROUND_MS);
+        assert_eq!(spoilers(&net), [0; 0]);
+    }
+}
+
+#[test]
+fn loss_and_peers_that_ignore_batches_make_no_node_seem_to_spoil_them() {
+    let mut net = watching(Net::of(10));
+    net.loss = 0.3;
+    spoil_batches(&mut net, |_, to| to < 3);
+    for _ in 0..60 {
+        net.run(5000);
+        assert_eq!(spoilers(&net), [0; 0]);
+    }
 }
 
 #[test]

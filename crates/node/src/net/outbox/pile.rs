@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kestrel_protocol::{Body, MAX_DATAGRAM_BYTES, Packet, Parcel};
+use kestrel_protocol::{Batching, Body, MAX_DATAGRAM_BYTES, Packet, Parcel};
 use rustc_hash::FxHashMap;
 
 use super::Destination;
@@ -55,6 +55,7 @@ pub(super) struct Batch {
     to: Destination,
     pub(super) datagrams: usize,
     pub(super) datagram_len: usize,
+    pub(super) batching: Batching,
     /// The ends of its list in [`Pile::entries`].
     first: usize,
     last: usize,
@@ -105,16 +106,17 @@ impl Pile {
 #[derive(Default)]
 pub(super) struct OpenPile {
     pub(super) pile: Pile,
-    /// The latest batch for each peer and length.
-    latest: FxHashMap<(Destination, usize), usize>,
+    /// The latest batch for each peer, length and kind.
+    latest: FxHashMap<(Destination, usize, Batching), usize>,
 }
 
 impl OpenPile {
     pub(super) fn push(&mut self, to: Destination, entry: Datagrams) {
         let Pile { batches, entries, .. } = &mut self.pile;
         let ((datagrams, datagram_len), place) = (entry.size(), entries.len());
+        let batching = entry.bodies().first().map_or(Batching::IfSound, Body::batching);
         entries.push((entry, None));
-        let latest = self.latest.entry((to, datagram_len)).or_insert(batches.len());
+        let latest = self.latest.entry((to, datagram_len, batching)).or_insert(batches.len());
         let has_room = |batch: &&mut Batch| {
             batch.datagrams + datagrams <= GsoBatch::MAX_DATAGRAMS
                 && (1..=MAX_DATAGRAM_BYTES).contains(&datagram_len)
@@ -124,7 +126,14 @@ impl OpenPile {
             batch.datagrams += datagrams;
         } else {
             *latest = batches.len();
-            batches.push(Batch { to, datagrams, datagram_len, first: place, last: place });
+            batches.push(Batch {
+                to,
+                datagrams,
+                datagram_len,
+                batching,
+                first: place,
+                last: place,
+            });
         }
     }
 

@@ -121,7 +121,7 @@ impl Sender {
         self.staging.clear();
         for batch in unsent.batches(pile) {
             let datagrams = batch.datagrams - std::mem::take(&mut skipped);
-            let messages = if self.socket.has_gso() { 1 } else { datagrams };
+            let messages = if self.socket.joins(batch.batching) { 1 } else { datagrams };
             if self.staging.len() >= STAGED_BYTES || messages > staged.remaining_capacity() {
                 break;
             }
