@@ -42,6 +42,9 @@ const TAIL_PERIOD: Duration = ms(400);
 /// reads in advance, and this node's budget there must last for other blocks too.
 const FEW_DOUBTFUL: usize = 16;
 
+/// A block that the client has just named goes ahead of other doubtful ones for this long, which is several rounds.
+const NEW_FOR: Duration = ms(300);
+
 /// The passes of a round, in order.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Pass {
@@ -93,7 +96,7 @@ pub(super) struct Round<'a> {
     /// The wanted blocks, and the places and sets that all passes have visited.
     visited: usize,
     pass: Pass,
-    /// The doubtful blocks. The one that has waited longest since its request is first, or else the newest.
+    /// The doubtful blocks, in their order.
     doubtful: Vec<Want>,
     /// The overdue places of which no shred has come, as far as this pass has got.
     unseen: Vec<Slot>,
@@ -177,10 +180,15 @@ impl<'a> Round<'a> {
                 || self.requests.is_hopeless(RequestKey::Shreds(last.slot, last.set)))
     }
 
+    /// Those that were never asked for go first, and the others by how long ago they were. Those that have just been named
+    /// lead, so that no backlog holds up a new call. The oldest slots follow, since peers will forget those first.
     fn line_up_doubtful(&self) -> Vec<Want> {
         let wants = self.plan.wants.iter().copied();
         let mut doubtful = Vec::from_iter(wants.filter(|want| self.is_doubtful(want)));
-        doubtful.sort_by_cached_key(|want| (self.sent_at(want), Reverse(want.named_at)));
+        let is_new = |want: &Want| self.env.now < want.named_at + NEW_FOR;
+        doubtful.sort_by_cached_key(|want| {
+            (self.sent_at(want), Reverse(is_new(want).then_some(want.named_at)), want.block.slot)
+        });
         if doubtful.len() > FEW_DOUBTFUL {
             doubtful.iter_mut().for_each(|want| want.headers_from = want.block.slot);
         }
@@ -194,9 +202,19 @@ impl<'a> Round<'a> {
         sent_at(RequestKey::Headers(slot, set)).max(sent_at(RequestKey::Shreds(slot, set)))
     }
 
-    /// Fetches the blocks that the client has named: the doubtful ones last, and only within their share.
+    /// Fetches the blocks that the client has named. The doubtful ones have their share of the common pace first, or one
+    /// whose headers were lost would wait for the whole backlog, and its peers might forget it meanwhile.
     fn named(&mut self) {
-        self.blocks(Trust::is_named);
+        if self.pass == Pass::Live {
+            self.blocks(Trust::is_named);
+            self.doubtful_within_share();
+        } else {
+            self.doubtful_within_share();
+            self.blocks(Trust::is_named);
+        }
+    }
+
+    fn doubtful_within_share(&mut self) {
         let (now, mut doubtful) = (self.env.now, std::mem::take(&mut self.doubtful));
         doubtful.retain(|want| {
             let goes =

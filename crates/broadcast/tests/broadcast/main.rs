@@ -3,6 +3,7 @@
 mod advice;
 mod bare_shreds;
 mod bookings;
+mod catching_up;
 mod coding_jobs;
 mod congestion;
 mod contested_maps;
