@@ -18,10 +18,12 @@ use crate::limits::DATAGRAM_BYTES;
 /// The queue that a connection aims for.
 const TARGET: Duration = Duration::from_micros(2500);
 
-/// The window changes once in each *step*, by its least delay. Over this long, that is one to which no napping thread has added.
+/// The window changes once in each *step*, by its least delay. A step lasts this long, and until so many packets are acknowledged
+/// or half a round trip has passed. It then has a delay to which no napping thread, late acknowledgement or jitter has added.
 const STEP: Duration = Duration::from_millis(8);
+const STEP_PACKETS: u32 = 64;
 
-/// The steps that are remembered, which cover a round trip of 2 s.
+/// The most steps that are remembered.
 const KEPT_STEPS: usize = 256;
 
 const PACKET: f64 = DATAGRAM_BYTES as f64;
@@ -58,6 +60,7 @@ pub struct Yielding {
     steps: VecDeque<Step>,
     /// The least delay of the running step, and when its packet was sent.
     sample: Option<(Duration, Instant)>,
+    samples: u32,
     /// The round trip without any queue.
     base: Duration,
     calm_rounds: f64,
@@ -75,6 +78,7 @@ impl Yielding {
         Self {
             steps: [Step { began: now, window: FIRST_WINDOW, used: 0.0 }].into(),
             sample: None,
+            samples: 0,
             base: Duration::MAX,
             calm_rounds: CALM_ROUNDS,
             stuck_rounds: 0.0,
@@ -92,6 +96,7 @@ impl Yielding {
     fn note_ack(&mut self, now: Instant, sent: Instant, bytes: u64) {
         let sample = (now.saturating_duration_since(sent), sent);
         self.sample = Some(self.sample.map_or(sample, |least| least.min(sample)));
+        self.samples += 1;
         self.landed += bytes as f64;
         self.acked += bytes as f64;
     }
@@ -157,7 +162,11 @@ impl Controller for Yielding {
         let step = self.running();
         step.used = step.used.max(used);
         let length = now.saturating_duration_since(step.began);
-        if let Some(sample) = self.sample.take_if(|_| length >= STEP) {
+        let is_over = |delay: Duration| {
+            length >= STEP && (self.samples >= STEP_PACKETS || length >= delay / 2)
+        };
+        if let Some(sample) = self.sample.take_if(|&mut (delay, _)| is_over(delay)) {
+            self.samples = 0;
             let window = self.next_window(sample, length).max(LEAST_WINDOW);
             self.steps.push_back(Step { began: now, window, used: 0.0 });
             self.judge_loss();
@@ -208,10 +217,12 @@ mod tests {
         round_trip_ms: fn(second: u64) -> u64,
         loss: f64,
         longest_queue_ms: u64,
+        jitter_us: u64,
     }
 
     const TICK: Duration = Duration::from_micros(50);
-    const PLAIN: Path = Path { round_trip_ms: |_| 50, loss: 0.0, longest_queue_ms: 200 };
+    const PLAIN: Path =
+        Path { round_trip_ms: |_| 50, loss: 0.0, longest_queue_ms: 200, jitter_us: 0 };
 
     /// Over the last 5 of 20 seconds: the share of the path that was used, the longest queue, and the share that was lost.
     fn run(path: Path) -> (f64, Duration, f64) {
@@ -229,7 +240,11 @@ mod tests {
                 if is_lost {
                     it.on_congestion_event(now, sent, false, PACKET as u64);
                 } else {
-                    it.note_ack(now, sent, PACKET as u64);
+                    it.note_ack(
+                        now + Duration::from_micros(rng.u64(..=path.jitter_us)),
+                        sent,
+                        PACKET as u64,
+                    );
                     it.on_end_acks(now, flight.len() as u64 * PACKET as u64, false, None);
                 }
             }
@@ -266,6 +281,12 @@ mod tests {
             let (used, queue, _) = run(path);
             assert!(used > 0.95 && queue <= 2 * TARGET, "{used} with {queue:?}");
         }
+    }
+
+    #[test]
+    fn jitter_on_a_long_path_is_not_taken_for_a_queue() {
+        let (used, ..) = run(Path { round_trip_ms: |_| 300, jitter_us: 8000, loss: 0.15, ..PLAIN });
+        assert!(used > 0.95, "{used}");
     }
 
     #[test]
