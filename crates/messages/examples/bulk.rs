@@ -3,6 +3,7 @@
 //! ```sh
 //! cargo run --release -p kestrel-messages --example bulk -- --members 2000 --megabytes 2000
 //! cargo run --release -p kestrel-messages --example bulk -- --loss 15 --round-trip-ms 50 --megabytes 50
+//! cargo run --release -p kestrel-messages --example bulk -- --bottleneck-mbit 100 --round-trip-ms 50 --block-bytes 10000 --controller bbr
 //! ```
 //!
 //! Both run in this process, and any other members are down. With loss, delay or a bottleneck, a relay on loopback joins them.
