@@ -6,9 +6,8 @@
 //! | module | what it holds |
 //! | --- | --- |
 //! | `policy` | the constants of the control loop |
-//! | `tree` | who relays which shred to whom |
-//! | `relay` | sending shreds on down their trees |
-//! | `stripes` | both of those where there are several lanes |
+//! | `relay` | the relay maps, by which the plane sends shreds down their trees |
+//! | `stripes` | the choice of heads, feeders and leaves, where there are no relay maps |
 //! | `ingest` | which sets may enter the plane, and the table of those that have |
 //! | `in_order` | putting sets in the order of their blocks, for the layer above |
 //! | `jobs` | costly work that other threads may do |
@@ -41,11 +40,11 @@ mod relay_record;
 pub mod serve;
 pub mod standalone;
 pub mod stripes;
-pub mod tree;
 
 pub use broadcast::Broadcast;
 pub use in_order::InOrder;
 pub use ingest::assembly::Regather;
+pub use kestrel_plane::tree;
 pub use output::{Output, Stray};
 pub use relay::forward::for_a_leaf;
 pub use standalone::Standalone;

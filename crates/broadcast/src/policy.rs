@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+pub use kestrel_link::policy::WAVES_END_AFTER;
 pub(crate) use kestrel_link::policy::*;
 use kestrel_link::rate_limiter::Rate;
 use kestrel_link::time::ms;
@@ -91,8 +92,6 @@ pub(crate) const REVIEW_PERIOD: Duration = ms(10);
 /// Derived: from this long after a block's last byte, a leader waits for no queue to drain. That leaves
 /// the time to send a node a whole block, and for it to cross the world.
 pub(crate) const LAST_RESORT_AFTER: Duration = ms(400);
-/// Derived: a shred that leaves later than this after the first wave may arrive too late.
-pub const WAVES_END_AFTER: Duration = ms(850);
 
 /// Tuned (`overstated-links`): the waves are harmed if the sets that are due lack this share of their shreds. Partners
 /// make up for the promised loss before then.

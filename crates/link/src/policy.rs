@@ -30,6 +30,8 @@ pub const UNRESPONSIVE_AFTER: Duration = ms(5 * PROBE_RETRY.as_millis() as u64 /
 pub const FASTEST_ANSWER_LIFETIME: Duration = ms(30_000);
 /// Bound: the round trip to the far side of the world, which is assumed until one is measured.
 pub const UNKNOWN_ROUND_TRIP: Duration = ms(250);
+/// Derived: a shred that leaves later than this after the first wave may arrive too late.
+pub const WAVES_END_AFTER: Duration = ms(850);
 /// Bound: a peer can make its round trip seem as long as it likes, so whoever waits for a peer counts no
 /// more than this.
 pub const LONGEST_ROUND_TRIP: Duration = ms(2000);

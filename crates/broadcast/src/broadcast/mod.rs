@@ -30,6 +30,7 @@ use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::time::Time;
 use kestrel_link::{Change, Link};
 use kestrel_plane::SetKey;
+use kestrel_plane::router::{self, Router};
 use kestrel_shred::{BlockInfo, BlockRef, SetId, Slot};
 
 use crate::booking::booker::Booker;
@@ -45,7 +46,6 @@ use crate::leader::Leader;
 use crate::leader::guard::SigningGuard;
 use crate::output::Output;
 use crate::partners::Partners;
-use crate::relay::Relay;
 use crate::relay::maps::RelayMaps;
 use crate::serve::Server;
 use crate::tree::compute::TreeCompute;
@@ -67,7 +67,7 @@ pub struct Broadcast {
     booker: Booker,
     keeper: Keeper,
     relay_maps: RelayMaps,
-    relay: Relay,
+    router: Box<dyn Router>,
     feedback: Feedback,
     partners: Partners,
     evidence: Evidence,
@@ -85,6 +85,7 @@ pub struct Broadcast {
 impl Broadcast {
     /// A broadcast that holds nothing, and signs nothing until it is [given a floor](Self::allow_signing_from).
     pub fn new(link: &Link, compute: Arc<dyn TreeCompute>) -> Self {
+        let mut relay_maps = RelayMaps::new(compute);
         Self {
             ingest: Ingest::default(),
             fetcher: Fetcher::default(),
@@ -93,8 +94,8 @@ impl Broadcast {
             guard: SigningGuard::new(&link.env),
             booker: Booker::new(link),
             keeper: Keeper::new(&link.env),
-            relay_maps: RelayMaps::new(compute.clone()),
-            relay: Relay::new(compute),
+            router: router::for_cluster(&link.env.cluster, &relay_maps.view()),
+            relay_maps,
             feedback: Feedback::default(),
             partners: Partners::default(),
             evidence: Evidence::default(),
@@ -178,11 +179,19 @@ impl Broadcast {
         self.follow_link(link);
     }
 
+    /// The router, with the latest view.
+    fn router(&mut self) -> &mut dyn Router {
+        if self.relay_maps.has_changed() {
+            self.router.follow(&self.relay_maps.view());
+        }
+        &mut *self.router
+    }
+
     fn follow_link(&mut self, link: &mut Link) {
         while let Some(change) = link.poll_change() {
             if let Change::PeerForgotten(peer) = change {
                 self.relay_maps.record.forget_peer(peer);
-                self.relay.forget_peer(peer);
+                self.router.forget_peer(peer);
                 self.ingest.forget_peer(peer);
                 self.feedback.forget_peer(peer);
                 self.partners.forget_peer(peer);

@@ -17,6 +17,7 @@ use kestrel_link::wire::message::{Flow, Message};
 use kestrel_link::wire::packet::{
     Batch, Body, MAX_DATAGRAM_BYTES, Packet, Route, UnhashedBarePacket, UnhashedPacket,
 };
+use kestrel_plane::router::{Notice, UnknownMap};
 use kestrel_plane::{BareOutcome, InsertOutcome};
 use kestrel_shred::{CodedSet, Shred, SignedHeader, Slot, Unhashed, VerifiedShred};
 
@@ -27,7 +28,6 @@ use crate::ingest::parked::{Awaited, Waiting};
 use crate::ingest::plane_seam::Closed;
 use crate::ingest::unopened::Kept;
 use crate::output::Output;
-use crate::relay::UnknownMap;
 use crate::serve::TREES_REACH_ALL;
 
 type Outcome = Result<Accepted, DropReason>;
@@ -227,11 +227,11 @@ impl Broadcast {
             }
             Body::Shred(route, shred) => self.handle_whole(link, from, *route, shred, &packet),
             Body::Bare(map, shred) => {
-                let (Link { env, out, .. }, Self { ingest, relay_maps, .. }) =
-                    (&mut *link, &mut *self);
+                self.router();
+                let (Link { env, out, .. }, Self { ingest, router, .. }) = (&mut *link, &mut *self);
                 let bare = UnhashedBarePacket::new(&packet, *map, shred);
                 let inserted =
-                    ingest.insert_authentic(env, out, relay_maps, from, &bare, &packet)?;
+                    ingest.insert_authentic(env, out, &mut **router, from, &bare, &packet)?;
                 inserted.map_or(Ok(Accepted::ShredParked), |outcome| self.act_on(link, outcome))
             }
         }
@@ -260,24 +260,20 @@ impl Broadcast {
 
     /// Whether a whole shred claims a known set that has no use for it, and is owed to nobody.
     fn is_spare(&mut self, link: &Link, route: Route, shred: &Unhashed) -> bool {
-        let (env, (slot, number, index)) = (&link.env, shred.place());
+        let (env, (slot, ..)) = (&link.env, shred.place());
         let Some((header, is_direct)) = self.ingest.sets.note_if_useless(route, shred) else {
             return false;
         };
         if route == Route::DIRECT {
             return is_direct;
-        } else if env.cluster.uses_stripes() && matches!(route, Route::Tree(_) | Route::Head(_)) {
-            return !self.relay_maps.stripes.may_owe(env, route, shred.place());
         }
-        let needs_no_relay =
-            |wave| self.relay.needs_no_relay(env, &mut self.relay_maps, wave, (number, index));
         // Whoever gives the tail has the block, even if the shred is of no use.
         if route == Route::Repair && header.last && self.fetcher.asks_for_tail(slot) {
             return false;
         }
         // A follower counts every authentic shred of its feed, to know how many are lost.
         !matches!(route, Route::Evidence | Route::Feed)
-            && route.wave(slot).is_none_or(needs_no_relay)
+            && !self.router().may_owe(env, route, shred.place())
     }
 
     fn handle_whole(
@@ -354,25 +350,21 @@ impl Broadcast {
             return;
         } else if route == Route::DIRECT && from == link.env.cluster.leader(header.slot) {
             return self.ingest.sets.note_direct(shred);
-        } else if link.env.cluster.uses_stripes() {
-            return self.relay_maps.stripes.relay(&link.env, &mut link.out, from, route, shred);
+        } else if matches!(route, Route::Head(_) | Route::FIRST_WAVE) {
+            self.relay_maps.stripes.note_wave(&link.env, header.slot);
         }
-        let Some(wave @ (slot, id)) = route.wave(header.slot) else { return };
-        match self.relay.owes(
-            &link.env,
-            &mut self.relay_maps,
-            from,
-            wave,
-            (header.number, shred.index()),
-        ) {
-            Ok(false) => {}
-            Ok(true) => {
-                self.relay.relay(&link.env, &mut link.out, &mut self.relay_maps, wave, shred)
-            }
-            Err(UnknownMap) => {
+        match self.router().relay(&link.env, &mut link.out, (from, route), shred) {
+            Ok(notice) => self.hear_router(link, notice),
+            Err(UnknownMap(id)) => {
                 link.out.count(Counter::UnknownMapShreds);
-                self.ingest.park(&link.env, Awaited::RelayMap(slot, id), from, packet);
+                self.ingest.park(&link.env, Awaited::RelayMap(header.slot, id), from, packet);
             }
+        }
+    }
+
+    fn hear_router(&mut self, link: &mut Link, notice: Option<Notice>) {
+        if let Some(notice) = notice {
+            self.relay_maps.hear(&link.env, &mut link.out, notice);
         }
     }
 
@@ -413,21 +405,22 @@ impl Broadcast {
     }
 
     fn relay_and_acknowledge(&mut self, link: &mut Link, coded: &Arc<CodedSet>) {
-        let (env, out, header) = (&link.env, &mut link.out, coded.header());
-        // A set that had to be repaired is too late to be of use to the leaves.
+        let header = coded.header();
         let set = self.ingest.assembly.find(header.slot, Some(header.number), header.id());
         let is_direct = set.is_some_and(|set| set.is_direct);
-        let set = set.filter(|_| !is_direct);
-        if let Some(set) = set.filter(|set| env.cluster.settings().relay_rebuilt && !set.repaired) {
-            let first_wave_sufficed = set.arrived.count() >= header.shape.data();
-            self.relay.relay_rebuilt(env, out, &mut self.relay_maps, coded, first_wave_sufficed);
+        // A set that had to be repaired is too late to be of use to the leaves.
+        if let Some(arrived) = set.filter(|set| !is_direct && !set.repaired).map(|set| set.arrived)
+        {
+            if link.env.cluster.settings().relay_rebuilt {
+                let sufficed = arrived.count() >= header.shape.data();
+                let notice = self.router().relay_rebuilt(&link.env, &mut link.out, coded, sufficed);
+                self.hear_router(link, notice);
+            }
+            self.relay_maps.stripes.note_rebuilt(&link.env, header, &arrived);
         }
-        if let Some(set) = set.filter(|set| !set.repaired) {
-            self.relay_maps.stripes.note_rebuilt(env, header, &set.arrived);
-        }
+        let env = &link.env;
         self.partners.pushes.keep(env, coded);
-        let first_wave = self.relay.first_wave_id(env, &mut self.relay_maps, header.slot);
-        if let Some(trees) = self.relay_maps.trees(env, header.slot, first_wave).cloned() {
+        if let Some(trees) = self.relay_maps.first_wave(env, header.slot).cloned() {
             self.relay_maps.record.note_first_wave(env, &trees);
         } else if is_direct && !env.cluster.uses_stripes() {
             self.note_direct_wave(link, header.slot);

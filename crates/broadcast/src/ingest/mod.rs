@@ -29,6 +29,7 @@ use kestrel_link::io::outputs::Outputs;
 use kestrel_link::rate_limiter::RateLimiter;
 use kestrel_link::time::{Time, ms};
 use kestrel_link::wire::packet::{Packet, UnhashedBarePacket};
+use kestrel_plane::router::Router;
 use kestrel_plane::{BareOutcome, InsertOutcome, SetKey, Sets};
 use kestrel_shred::{Header, PublicKey, SetId, SignedHeader, Slot};
 
@@ -38,7 +39,6 @@ use self::parked::{Awaited, Parked, Waiting};
 use self::unopened::Unopened;
 use self::vetting::{Verdict, Vetting};
 use crate::fetch::Trust;
-use crate::relay::maps::RelayMaps;
 
 /// Of the slots that the client has jumped far over, ten a second are taken unasked, and 256 in a burst. A listed
 /// leader can make up a block for each slot of a gap, and each would leave a witness for ever.
@@ -155,7 +155,7 @@ impl Ingest {
         &mut self,
         env: &Env,
         out: &mut Outputs,
-        maps: &mut RelayMaps,
+        router: &mut dyn Router,
         from: ValidatorIndex,
         bare: &UnhashedBarePacket,
         packet: &Packet,
@@ -176,7 +176,7 @@ impl Ingest {
         } else if is_rebuilding == Some(true) {
             Awaited::Set(place.set)
         } else if is_rebuilding.is_some() {
-            match vetting::vet(env, maps, from, bare)? {
+            match vetting::vet(env, router, from, bare)? {
                 // Asking for the map may take long, and most sets turn out to need no vetting.
                 Verdict::UnknownMap => match self.sets.insert_unvetted(env, out, bare, true) {
                     BareOutcome::Inserted(outcome) => return Ok(Some(outcome)),

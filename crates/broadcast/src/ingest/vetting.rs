@@ -13,9 +13,8 @@ use kestrel_link::io::outcome::DropReason;
 use kestrel_link::time::{Time, ms};
 use kestrel_link::wire::packet::UnhashedBarePacket;
 use kestrel_link::wire::relay_map::RelayMapId;
+use kestrel_plane::router::{Router, UnknownMap};
 use rustc_hash::{FxHashMap, FxHashSet};
-
-use crate::relay::maps::RelayMaps;
 
 /// How long bare shreds are vetted at once after a set has failed its check.
 const EAGER_VETTING_PERIOD: Duration = ms(10_000);
@@ -85,27 +84,18 @@ impl Vetting {
 /// Checks that `from`, whose MAC is on `packet`, is the one that owes this node that shred.
 pub(crate) fn vet(
     env: &Env,
-    maps: &mut RelayMaps,
+    router: &mut dyn Router,
     from: ValidatorIndex,
     packet: &UnhashedBarePacket,
 ) -> Result<Verdict, DropReason> {
     let place = packet.shred.place;
-    if packet.map == RelayMapId::DIRECT {
-        let is_leader = env.signer(place.slot).as_ref() == Ok(env.cluster.key(from));
-        return is_leader.then_some(Verdict::FromParent).ok_or(DropReason::ShredNotFromParent);
-    } else if env.cluster.uses_stripes() {
-        let is_expected = maps.stripes.expects(env, from, (place.slot, place.number, place.index));
-        return is_expected.then_some(Verdict::FromParent).ok_or(DropReason::ShredNotFromParent);
-    }
-    // Under two maps a garbler would be the parent for twice as many indices.
-    let is_superseded = packet.map == RelayMapId::DEFAULT
-        && maps.trees(env, place.slot, RelayMapId::FIRST_WAVE).is_some();
-    let Some(trees) = maps.trees(env, place.slot, packet.map) else {
-        return Ok(Verdict::UnknownMap);
+    let is_expected = match packet.map {
+        RelayMapId::DIRECT => Ok(env.signer(place.slot).as_ref() == Ok(env.cluster.key(from))),
+        map => router.expects(env, (from, map), (place.slot, place.number, place.index)),
     };
-    let parent = env.me.and_then(|me| trees.tree(place.number, place.index).parent(me));
-    match parent == Some(from) && !is_superseded {
-        true => Ok(Verdict::FromParent),
-        false => Err(DropReason::ShredNotFromParent),
+    match is_expected {
+        Ok(true) => Ok(Verdict::FromParent),
+        Ok(false) => Err(DropReason::ShredNotFromParent),
+        Err(UnknownMap(_)) => Ok(Verdict::UnknownMap),
     }
 }

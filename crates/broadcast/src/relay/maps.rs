@@ -8,7 +8,7 @@
 //! node that sees two relays no more of the wave (R4). This also brings the map to most nodes that
 //! missed it. Packets are lost, so a node goes on showing the map for as long as it relays under it.
 //!
-//! All other maps are [fixed](fixed_map), and a signed one under their ids is refused.
+//! All other maps are [fixed](crate::tree::fixed_map), and a signed one under their ids is refused.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -20,13 +20,16 @@ use kestrel_link::io::outcome::DropReason;
 use kestrel_link::io::outputs::Outputs;
 use kestrel_link::signature_budget::SignatureBudget;
 use kestrel_link::wire::message::Message;
-use kestrel_link::wire::relay_map::{RelayMap, RelayMapId, RelayMapPart};
+use kestrel_link::wire::relay_map::{RelayMapId, RelayMapPart};
+use kestrel_plane::View;
+use kestrel_plane::relay::maps::{KnownMaps, Waves};
+use kestrel_plane::router::Notice;
 use kestrel_shred::Slot;
 
 use crate::relay_record::RelayRecord;
 use crate::stripes::Stripes;
+use crate::tree::WaveTrees;
 use crate::tree::compute::TreeCompute;
-use crate::tree::{WaveTrees, fixed_map};
 
 /// Even a map that does not compress has room for this many members in each part.
 const MEMBERS_PER_PART: usize = 512;
@@ -37,8 +40,6 @@ const COMPARE_WITH: usize = 2;
 struct KnownMap {
     /// By number. The list has the length that the first part to arrive gave.
     parts: Vec<Option<RelayMapPart>>,
-    /// They are laid out when they are first needed. The inner `None` marks a malformed map.
-    trees: Option<Option<Arc<WaveTrees>>>,
     contest: Option<Contest>,
 }
 
@@ -71,19 +72,24 @@ impl KnownMap {
     }
 }
 
-/// Holds at most [`RelayMapId::COUNT`] maps for each live slot.
+/// Holds at most one signed map for each live slot.
 pub struct RelayMaps {
     /// These take the place of the maps, if the cluster uses them.
     pub(crate) stripes: Stripes,
     pub(crate) compute: Arc<dyn TreeCompute>,
     pub(crate) record: RelayRecord,
     maps: BTreeMap<(Slot, RelayMapId), KnownMap>,
+    waves: Waves,
+    /// Whether the maps have changed since the plane was last given a view.
+    has_changed: bool,
 }
 
 impl RelayMaps {
     pub(crate) fn new(compute: Arc<dyn TreeCompute>) -> Self {
         Self {
             stripes: Stripes::new(compute.clone()),
+            waves: Waves::new(KnownMaps::new(compute.clone())),
+            has_changed: false,
             compute,
             record: RelayRecord::default(),
             maps: BTreeMap::new(),
@@ -127,24 +133,43 @@ impl RelayMaps {
             out.count(Counter::ConflictingRelayMaps);
             let contest = Contest { parts: [rival, part.clone()], told: BTreeSet::new() };
             map.contest.insert(contest).tell(env, out, from);
+            self.change().set_contested(part.slot, true);
             show_to_peers(env, out, part);
             return Ok(false);
         }
         show_to_peers(env, out, part.clone());
         map.parts.resize(count, None);
         map.parts[number] = Some(part);
-        Ok(map.is_whole())
+        let whole = map.is_whole().then(|| map.parts.iter().flatten().cloned().collect());
+        Ok(whole.map(|parts| self.change().insert(name.0, parts)).is_some())
     }
 
-    /// Whether the leader of `slot` is known to have signed two maps under `id`.
-    pub(crate) fn is_contested(&self, slot: Slot, id: RelayMapId) -> bool {
-        self.maps.get(&(slot, id)).is_some_and(|map| map.contest.is_some())
+    fn change(&mut self) -> &mut KnownMaps {
+        self.has_changed = true;
+        &mut self.waves.known
     }
 
-    /// Shows the first wave's map of `slot` to some more peers.
-    pub(crate) fn show_again(&self, env: &Env, out: &mut Outputs, slot: Slot) {
-        for part in self.parts(slot, RelayMapId::FIRST_WAVE) {
-            show_to_peers(env, out, part.clone());
+    /// What the plane is to route by.
+    pub(crate) fn view(&mut self) -> View {
+        self.has_changed = false;
+        View { maps: self.waves.known.clone(), seats: self.stripes.seats() }
+    }
+
+    /// Whether the latest [view](Self::view) is out of date.
+    pub(crate) fn has_changed(&self) -> bool {
+        self.has_changed || self.stripes.has_changed()
+    }
+
+    /// Acts on what the plane's router has to say.
+    pub(crate) fn hear(&mut self, env: &Env, out: &mut Outputs, notice: Notice) {
+        match notice {
+            Notice::DefaultMapUsed(slot) => _ = self.waves.note_default_map(slot),
+            Notice::ShowMap(slot) => {
+                for part in self.parts(slot, RelayMapId::FIRST_WAVE) {
+                    show_to_peers(env, out, part.clone());
+                }
+            }
+            Notice::EchoWanted(slot) => self.stripes.join_near_panel(slot),
         }
     }
 
@@ -153,6 +178,8 @@ impl RelayMaps {
         let known =
             KnownMap { parts: parts.iter().cloned().map(Some).collect(), ..KnownMap::default() };
         self.maps.insert((parts[0].slot, parts[0].id), known);
+        self.change().set_contested(parts[0].slot, false);
+        self.change().insert(parts[0].slot, parts.to_vec());
     }
 
     /// The parts of a map that this node has.
@@ -167,27 +194,20 @@ impl RelayMaps {
         slot: Slot,
         id: RelayMapId,
     ) -> Option<&Arc<WaveTrees>> {
-        let is_fixed = id != RelayMapId::FIRST_WAVE;
-        let is_live = || env.schedule().live(slot).contains(&env.now) && env.signer(slot).is_ok();
-        let known = match is_fixed && !self.maps.contains_key(&(slot, id)) && is_live() {
-            true => self.maps.entry((slot, id)).or_default(),
-            false => self.maps.get_mut(&(slot, id)).filter(|map| map.is_whole())?,
-        };
-        let KnownMap { parts, trees, .. } = known;
-        let lay_out = || {
-            let members = env.cluster.epoch(slot).members().len();
-            let map = match fixed_map(&env.cluster, slot, id) {
-                Some(map) => map,
-                None => RelayMap::from_parts(parts.iter().flatten(), members)?,
-            };
-            Some(self.compute.trees(&env.cluster, slot, id, &map))
-        };
-        trees.get_or_insert_with(lay_out).as_ref()
+        self.waves.trees(env, slot, id)
+    }
+
+    /// The trees of the first wave of `slot`, under its own map or the default one.
+    pub(crate) fn first_wave(&mut self, env: &Env, slot: Slot) -> Option<&Arc<WaveTrees>> {
+        let id = self.waves.first_wave_id(env, slot);
+        self.waves.trees(env, slot, id)
     }
 
     /// Forgets the slots that `doomed` picks.
     pub(crate) fn forget(&mut self, doomed: impl Fn(Slot) -> bool) {
         self.maps.retain(|&(slot, _), _| !doomed(slot));
+        self.change().forget(&doomed);
+        self.waves.forget(&doomed);
         self.stripes.forget(doomed);
     }
 }

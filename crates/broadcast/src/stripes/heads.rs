@@ -13,9 +13,9 @@ use kestrel_link::policy::UNKNOWN_ROUND_TRIP;
 use kestrel_link::time::ms;
 use kestrel_link::wire::packet::{Body, MAX_DATAGRAM_BYTES, Route};
 use kestrel_link::wire::stripes::{Errand, STRIPES};
+use kestrel_plane::stripes::HEAD_BURST;
 use kestrel_shred::{Header, VerifiedShred};
 
-use super::forward::HEAD_BURST;
 use super::layout::Layout;
 use super::watch::TRIES;
 use crate::policy::{FEWEST_HEADS, FULLEST_LINK, STREAM_QUEUES_ONE_IN, WAVES_END_AFTER};

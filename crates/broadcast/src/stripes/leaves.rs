@@ -45,9 +45,9 @@ impl Leaves {
         leaves
     }
 
-    /// The leaves of `stripe`, if this node carries it.
-    pub(super) fn of(&self, stripe: usize) -> Option<&Recipients> {
-        self.by_stripe.get(&stripe)
+    /// The leaves of each stripe that this node carries.
+    pub(super) fn by_stripe(&self) -> &BTreeMap<usize, Recipients> {
+        &self.by_stripe
     }
 
     fn count(&self) -> usize {

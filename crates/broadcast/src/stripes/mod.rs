@@ -8,21 +8,17 @@
 //!
 //! | module | its part |
 //! | --- | --- |
-//! | `layout` | the carriers of each stripe, and each member's share of the duty |
 //! | `heads` | a leader's choice of heads |
 //! | `returns` | how it finds those that fail |
 //! | `feeders` | a leaf's choice of carriers |
 //! | `leaves` | a carrier's list of those who chose it |
 //! | `wishes` | the messages by which a choice is told, which are also the probes |
 //! | `watch` | whom to probe next |
-//! | `forward` | sending shreds on, within a `budget` for the rate and a `gate` for a head's bursts |
+//!
+//! The plane has the layout, and sends the shreds on.
 
-mod budget;
 mod feeders;
-pub(crate) mod forward;
-mod gate;
 pub mod heads;
-pub mod layout;
 mod leaves;
 mod returns;
 mod watch;
@@ -34,16 +30,15 @@ use std::time::Duration;
 
 use kestrel_link::cluster::epoch::{Epoch, ValidatorIndex};
 use kestrel_link::io::env::Env;
-use kestrel_link::io::outputs::Outputs;
 use kestrel_link::policy::{UNKNOWN_ROUND_TRIP, USABLE_SHARE};
 use kestrel_link::time::Time;
-use kestrel_link::wire::packet::Route;
 use kestrel_link::wire::shred_bitmap::ShredBitmap;
-use kestrel_link::wire::stripes::{Errand, STRIPES};
-use kestrel_shred::{Header, Slot, VerifiedShred};
+use kestrel_link::wire::stripes::STRIPES;
+pub use kestrel_plane::stripes::layout;
+use kestrel_plane::stripes::{Seat, Seats};
+use kestrel_shred::{Header, Slot};
 
 use self::feeders::Feeders;
-use self::forward::{Duty, Forwarder};
 use self::layout::Layout;
 use self::leaves::Leaves;
 use self::returns::Returns;
@@ -68,7 +63,9 @@ pub struct Stripes {
     compute: Arc<dyn TreeCompute>,
     /// For the running epoch, the next if it is near, and those of other live slots.
     parts: Vec<Part>,
-    forwarder: Forwarder,
+    /// What the plane was last told of them, and whether they have changed since.
+    seats: Seats,
+    has_changed: bool,
     watch: Watch,
     returns: Returns,
     probe_at: Time,
@@ -82,12 +79,13 @@ pub struct Stripes {
 
 impl Stripes {
     pub fn new(compute: Arc<dyn TreeCompute>) -> Self {
-        let (parts, forwarder, watch, returns, probe_at, shunned, echoed) = Default::default();
+        let (parts, seats, watch, returns, probe_at, shunned, echoed) = Default::default();
         Self {
             compute,
             only_whole: false,
             parts,
-            forwarder,
+            seats,
+            has_changed: false,
             watch,
             returns,
             probe_at,
@@ -116,6 +114,7 @@ impl Stripes {
                 leaves,
                 used_at: env.now,
             });
+            self.has_changed = true;
             self.parts.len() - 1
         });
         self.parts[place].used_at = env.now;
@@ -194,57 +193,35 @@ impl Stripes {
         (since <= env.schedule().start(place.0)).then_some(feeder)
     }
 
-    /// Whether `from` has reason to send this node the shred at `place` bare.
-    pub(crate) fn expects(&self, env: &Env, from: ValidatorIndex, place: (Slot, u16, u8)) -> bool {
-        let epoch = env.cluster.epoch(place.0);
-        self.find(epoch).is_some_and(|Part { layout, feeders, .. }| match layout.is_direct() {
-            true => epoch.rank(from).is_some_and(|rank| layout.share(rank) > 0.0),
-            false => feeders.expects(from, layout.stripe(place)),
-        })
+    pub(crate) fn join_near_panel(&mut self, slot: Slot) {
+        self.echoed.insert(slot);
     }
 
-    /// Whether this node may have to send on a whole shred at `place` that has come by `route`.
-    pub fn may_owe(&self, env: &Env, route: Route, place: (Slot, u16, u8)) -> bool {
-        let is_carried = |part: &Part| part.leaves.of(part.layout.stripe(place)).is_some();
-        match route {
-            Route::Head(errand) => !self.forwarder.has_sent(errand.into(), place),
-            Route::FIRST_WAVE => {
-                self.find(env.cluster.epoch(place.0)).is_none_or(is_carried)
-                    && !self.forwarder.has_sent(Duty::Carrier, place)
-            }
-            _ => false,
+    /// Gives this node its part in the epoch of a `slot` whose shreds are coming, however far that is from the running one.
+    pub(crate) fn note_wave(&mut self, env: &Env, slot: Slot) {
+        if env.cluster.uses_stripes() && env.schedule().live(slot).contains(&env.now) {
+            self.enter(env, env.cluster.epoch(slot));
         }
     }
 
-    /// Sends on a shred of its slot's leader, as far as this node owes that. Only the leader can make a node a head.
-    pub fn relay(
-        &mut self,
-        env: &Env,
-        out: &mut Outputs,
-        from: ValidatorIndex,
-        route: Route,
-        shred: &VerifiedShred,
-    ) {
-        let (slot, number) = (shred.signed_header().slot, shred.signed_header().number);
-        let errand = match route {
-            _ if !env.schedule().live(slot).contains(&env.now) => return,
-            Route::Head(errand) if from == env.cluster.leader(slot) => Some(errand),
-            Route::FIRST_WAVE => None,
-            _ => return,
-        };
-        let Some(place) = self.enter(env, env.cluster.epoch(slot)) else { return };
-        let Part { layout, rank, leaves, .. } = &self.parts[place];
-        let (stripe, share) = (layout.stripe((slot, number, shred.index())), layout.share(*rank));
-        if let Some(errand) = errand.filter(|_| share > 0.0) {
-            self.echoed.extend(matches!(errand, Errand::Spread { echo: true, .. }).then_some(slot));
-            // A leader is no head of its own block, so the others divide its share.
-            let leaders = layout.rank(from).map_or(0.0, |it| layout.share(it));
-            let share = share / (1.0 - leaders).max(share);
-            self.forwarder.head(env, out, (layout, share), (stripe, errand), shred);
+    /// Whether the latest [seats](Self::seats) are out of date.
+    pub(crate) fn has_changed(&self) -> bool {
+        self.has_changed
+    }
+
+    /// What the plane is to route by.
+    pub(crate) fn seats(&mut self) -> Seats {
+        if std::mem::take(&mut self.has_changed) {
+            let seat = |part: &Part| Seat {
+                digest: part.digest,
+                layout: part.layout.clone(),
+                rank: part.rank,
+                leaves: part.leaves.by_stripe().clone(),
+                feeders: part.feeders.expected().collect(),
+            };
+            self.seats.epochs = self.parts.iter().map(seat).collect();
         }
-        if let Some(leaves) = leaves.of(stripe).filter(|_| errand != Some(Errand::Lap)) {
-            self.forwarder.carry(env, out, layout, (stripe, leaves), shred);
-        }
+        self.seats.clone()
     }
 
     /// Whether the shreds that this node has lately handed to `head` have not come back.
@@ -252,18 +229,8 @@ impl Stripes {
         self.returns.has_failed(head)
     }
 
-    /// When shreds that wait for the link are to go on.
-    pub fn send_at(&self) -> Time {
-        self.forwarder.wake_at()
-    }
-
-    pub fn send(&mut self, env: &Env, out: &mut Outputs) {
-        self.forwarder.tick(env, out);
-    }
-
     /// Forgets the slots that `doomed` picks.
     pub fn forget(&mut self, doomed: impl Fn(Slot) -> bool) {
-        self.forwarder.forget(&doomed);
         self.echoed.retain(|&slot| !doomed(slot));
     }
 }

@@ -36,7 +36,7 @@ pub struct Layout {
     /// The most stripes that one member carries, for each ordinary link's worth of its own.
     most_seats: f64,
     /// The stream for which duty is planned.
-    pub(super) nominal: Rate,
+    pub nominal: Rate,
     /// The parts of an ordinary link that carriers and heads may fill. Even a thin stream has a third, for its bursts.
     stream: Rate,
     spare: Rate,
@@ -142,13 +142,13 @@ impl Layout {
     }
 
     /// The most that a leaf is sent by all its feeders: the stream, with its envelopes.
-    pub(crate) fn fastest_stream(&self) -> Rate {
+    pub fn fastest_stream(&self) -> Rate {
         self.stream.times(9.0 / 8.0)
     }
 
     /// How many consecutive sets a leader gives the same heads. With second copies, their shreds take at most a quarter of
     /// an average head's burst.
-    pub(super) fn sets_per_head(&self) -> u16 {
+    pub fn sets_per_head(&self) -> u16 {
         let cost = self.seat_rate().time_for(2 * MAX_DATAGRAM_BYTES * self.members.len());
         1 << ((HEAD_BURST / 4).div_duration_f64(cost) as u16).clamp(1, self.sets_per_tree).ilog2()
     }
@@ -160,13 +160,13 @@ impl Layout {
 
     /// The rate at which all heads together may send one carrier one stripe. That leaves the busiest carrier room
     /// for the stripes that it gets as a leaf.
-    pub(super) fn seat_rate(&self) -> Rate {
+    pub fn seat_rate(&self) -> Rate {
         Rate(self.spare.times(1.0 / self.most_seats).0 + self.stream.0 / STRIPES as u64)
     }
 }
 
 /// Whether `epoch` has too many members for heads to serve them all.
-pub(crate) fn has_carriers(cluster: &Cluster, epoch: &Epoch) -> bool {
+pub fn has_carriers(cluster: &Cluster, epoch: &Epoch) -> bool {
     epoch.members().len() - 1 > cluster.settings().fanout as usize
 }
 

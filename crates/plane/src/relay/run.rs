@@ -37,7 +37,7 @@ const USUAL_CHILDREN: usize = 128;
 
 /// The most shreds that one peer is sent at once over `link`. They take no longer than the step between two
 /// [priorities](kestrel_link::io::outputs::Priority), so they hold up nothing more urgent, and pass a policer.
-pub(crate) fn longest_run(link: Rate) -> usize {
+pub fn longest_run(link: Rate) -> usize {
     let fitting = Duration::from_micros(200).div_duration_f64(link.time_for(MAX_DATAGRAM_BYTES));
     (fitting as usize).clamp(1, Parcel::MAX_PACKETS)
 }

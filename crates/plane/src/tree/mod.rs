@@ -21,8 +21,7 @@ use self::duty::{Duty, ONE, Zone};
 
 /// Steps, from one index to the next, of the head's point, the relays' offset and the leaves'
 /// rotation. They spread a set's trees evenly, so no node gets a run of them by chance.
-pub(crate) const STEPS: [u64; 3] =
-    [0x9e37_79b9_7f4a_7c15, 0x6a09_e667_f3bc_c909, 0xbb67_ae85_84ca_a73b];
+pub const STEPS: [u64; 3] = [0x9e37_79b9_7f4a_7c15, 0x6a09_e667_f3bc_c909, 0xbb67_ae85_84ca_a73b];
 
 /// The map with id [`RelayMapId::DEFAULT`]: one zone, in which every member may do any duty, and
 /// every shred is sent.
@@ -37,7 +36,7 @@ pub fn default_map(cluster: &Cluster, slot: Slot) -> RelayMap {
 }
 
 /// The most laps of one set, and the maps that each lap has.
-pub(crate) const LAPS: usize = RelayMapId::LATER_WAVES / MAPS_PER_LAP;
+pub const LAPS: usize = RelayMapId::LATER_WAVES / MAPS_PER_LAP;
 pub const MAPS_PER_LAP: usize = 2;
 
 /// The map with this id, if nobody chooses it. That is so for all but the first wave's.
@@ -50,7 +49,7 @@ pub fn fixed_map(cluster: &Cluster, slot: Slot, id: RelayMapId) -> Option<RelayM
 }
 
 /// The map of a lap. Its heads serve all members, and are drawn by stake or, if `id` is odd, by keys.
-pub(crate) fn lap_map(cluster: &Cluster, slot: Slot, id: RelayMapId) -> RelayMap {
+pub fn lap_map(cluster: &Cluster, slot: Slot, id: RelayMapId) -> RelayMap {
     let shape =
         WaveShape { relays: u16::MAX, ignores_stake: id.get() % 2 == 1, ..WaveShape::default() };
     let members = cluster.epoch(slot).members().len();
@@ -61,12 +60,7 @@ pub(crate) fn lap_map(cluster: &Cluster, slot: Slot, id: RelayMapId) -> RelayMap
 ///
 /// Luck evens out less in a short set, so its spare shreds shrink only with the square root of its size. Beside a
 /// full set a few more cost little, so it has a least number of them unless it `is_whole_block`.
-pub(crate) fn certain_shreds(
-    shape: WaveShape,
-    full: usize,
-    data: usize,
-    is_whole_block: bool,
-) -> usize {
+pub fn certain_shreds(shape: WaveShape, full: usize, data: usize, is_whole_block: bool) -> usize {
     let fewest_spare = if is_whole_block { 1 } else { 20 };
     let spare = usize::from(shape.shreds_per_set).saturating_sub(full);
     match data < full {
@@ -77,7 +71,7 @@ pub(crate) fn certain_shreds(
 
 /// With fewer relays than the square root of the recipients, each would have more children than
 /// the head.
-pub(crate) fn fewest_relays(recipients: usize) -> usize {
+pub fn fewest_relays(recipients: usize) -> usize {
     recipients.checked_sub(1).map_or(0, |below| below.isqrt() + 1)
 }
 
@@ -129,7 +123,7 @@ pub struct WaveTrees {
 }
 
 /// The `n`th output of SplitMix64.
-pub(crate) fn split_mix(seed: u64, n: u64) -> u64 {
+pub fn split_mix(seed: u64, n: u64) -> u64 {
     let z = seed.wrapping_add((n + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15));
     let z = (z ^ (z >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     let z = (z ^ (z >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
@@ -137,7 +131,7 @@ pub(crate) fn split_mix(seed: u64, n: u64) -> u64 {
 }
 
 /// Maps a uniform 64-bit draw onto `0..bound`.
-pub(crate) fn scale(draw: u64, bound: usize) -> usize {
+pub fn scale(draw: u64, bound: usize) -> usize {
     ((u128::from(draw) * bound as u128) >> 64) as usize
 }
 
@@ -235,12 +229,12 @@ impl WaveTrees {
     }
 
     /// How many sets share each tree.
-    pub(crate) fn sets_per_tree(&self) -> u16 {
+    pub fn sets_per_tree(&self) -> u16 {
         self.sets_per_tree
     }
 
     /// A node with duty has the same children for all the shreds with one key. Without leaves, that is all shreds.
-    pub(crate) fn children_key(&self, number: u16, index: u8) -> Option<(u16, u8)> {
+    pub fn children_key(&self, number: u16, index: u8) -> Option<(u16, u8)> {
         let has_leaves = self.zones.iter().any(|zone| zone.size.leaves() > 0);
         has_leaves.then_some((number / self.sets_per_tree, index))
     }
@@ -323,12 +317,12 @@ impl<'a> Tree<'a> {
     }
 
     /// Whether `validator` is the head. This needs no search.
-    pub(crate) fn has_head(&self, validator: ValidatorIndex) -> bool {
+    pub fn has_head(&self, validator: ValidatorIndex) -> bool {
         self.wave.find(validator).is_some_and(|(place, _)| self.is_head(place))
     }
 
     /// Whether `validator` is a relay in a zone with leaves.
-    pub(crate) fn serves_leaves(&self, validator: ValidatorIndex) -> bool {
+    pub fn serves_leaves(&self, validator: ValidatorIndex) -> bool {
         self.wave.find(validator).is_some_and(|(place, zone)| {
             zone.is_some_and(|zone| zone.size.leaves() > 0) && self.relay_number(place).is_some()
         })

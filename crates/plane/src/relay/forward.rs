@@ -13,7 +13,7 @@ use crate::tree::{Child, WaveTrees};
 const WHOLE_SHREDS_PER_SET: usize = 6;
 
 /// One index in this many of a set reaches a leaf whole.
-pub(crate) fn whole_shred_spacing(shape: Shape) -> usize {
+pub fn whole_shred_spacing(shape: Shape) -> usize {
     shape.data().div_ceil(WHOLE_SHREDS_PER_SET)
 }
 

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use kestrel_link::cluster::Cluster;
-pub(crate) use kestrel_link::policy::USABLE_SHARE;
+pub use kestrel_link::policy::USABLE_SHARE;
 use kestrel_link::rate_limiter::Rate;
 use kestrel_shred::{Shred, Slot};
 
@@ -24,13 +24,13 @@ const LEAST_SPARE_SHARE: f64 = 0.35;
 const MIXED_SETS: usize = 8;
 
 /// The most sets in a batch of a first wave that begins with set `first`. It ends where the shared trees do (L2).
-pub(crate) fn batch_room(cluster: &Cluster, first: usize) -> usize {
+pub fn batch_room(cluster: &Cluster, first: usize) -> usize {
     let shared = cluster.settings().sets_per_tree.into();
     MIXED_SETS.next_multiple_of(shared) - first % shared
 }
 
 /// The most sets in any batch, where an ordinary member has this `link`. More than fit a run would only hold up the first.
-pub(crate) fn largest_batch(cluster: &Cluster, link: Rate) -> usize {
+pub fn largest_batch(cluster: &Cluster, link: Rate) -> usize {
     batch_room(cluster, 0).min(longest_run(link).max(MIXED_SETS))
 }
 
@@ -56,31 +56,31 @@ pub fn common_link(cluster: &Cluster, slot: Slot) -> Rate {
 }
 
 /// The rate that no slot may exceed while it is running. It is above the common link only as far as every member's is.
-pub(crate) fn first_wave_link(cluster: &Cluster, slot: Slot) -> Rate {
+pub fn first_wave_link(cluster: &Cluster, slot: Slot) -> Rate {
     common_link(cluster, slot).max(Rate::mbit(cluster.epoch(slot).slowest_link_mbit().into()))
 }
 
 /// What the common link has left beside the running slot's first wave. Once a slot has ended, all its
 /// waves together may not exceed this.
-pub(crate) fn spare_rate(cluster: &Cluster, slot: Slot) -> Rate {
+pub fn spare_rate(cluster: &Cluster, slot: Slot) -> Rate {
     spare_on(common_link(cluster, slot), cluster, slot)
 }
 
 /// What any `link` has left beside the running slot's first wave.
-pub(crate) fn spare_on(link: Rate, cluster: &Cluster, slot: Slot) -> Rate {
+pub fn spare_on(link: Rate, cluster: &Cluster, slot: Slot) -> Rate {
     let spare = link.times(USABLE_SHARE).0.saturating_sub(nominal_stream(cluster, slot).0);
     Rate(spare).max(link.times(LEAST_SPARE_SHARE))
 }
 
 /// The most that a recipient may be sent by all slots together, beside the running slot's first wave. It is
 /// the spare rate and the rest of the link, so that a wave at the spare rate has some slack.
-pub(crate) fn spare_capacity(cluster: &Cluster, slot: Slot) -> Rate {
+pub fn spare_capacity(cluster: &Cluster, slot: Slot) -> Rate {
     Rate(spare_rate(cluster, slot).0 + common_link(cluster, slot).times(1.0 - USABLE_SHARE).0)
 }
 
 /// The part of an ordinary link that is set aside for first waves. Lanes are uneven and seldom all full, so they are
 /// given no more than a third of it together, whatever the limit on one block.
-pub(crate) fn nominal_stream(cluster: &Cluster, slot: Slot) -> Rate {
+pub fn nominal_stream(cluster: &Cluster, slot: Slot) -> Rate {
     match cluster.lanes().count() {
         1 => full_blocks(cluster, slot),
         _ => Rate(common_link(cluster, slot).0 / 3).min(full_blocks(cluster, slot)),

@@ -22,9 +22,9 @@ use kestrel_shred::{BareShred, Slot, VerifiedShred};
 use super::forward::children_owed;
 use super::recipients::{Claim, RecipientBudgets, allowed_rate};
 use super::run::{Pause, Sending, Waiting, longest_run};
-use crate::policy::WAVES_END_AFTER;
 use crate::tree::duty::ONE;
 use crate::tree::{WaveTrees, pace};
+use kestrel_link::policy::WAVES_END_AFTER;
 
 /// An honest first wave has reached every relay this long after its slot.
 const FIRST_WAVE_TRAVEL_TIME: Duration = ms(300);

@@ -28,9 +28,9 @@ use crate::relay::run::{Group, MAX_WAITING, Pause, Sending, Waiting, longest_run
 use crate::tree::Child;
 
 /// How far a carrier may run ahead of the stream, which lets a whole block pass at the speed of an ordinary link.
-pub(crate) const FEED_BURST: Duration = ms(280);
+pub const FEED_BURST: Duration = ms(280);
 /// How far a head may run ahead of its share.
-pub(super) const HEAD_BURST: Duration = ms(150);
+pub const HEAD_BURST: Duration = ms(150);
 
 /// A first wave is urgent from this long before its slot until this long after it, which covers a wrong clock and the
 /// way across the world.
@@ -125,20 +125,13 @@ pub(super) struct Forwarder {
     turns: [Turns; 2],
     pause: Pause,
     /// The members that have asked for whole shreds only.
-    only_whole: FxHashSet<ValidatorIndex>,
+    pub(super) only_whole: Arc<FxHashSet<ValidatorIndex>>,
     go_on: Option<Time>,
 }
 
 impl Forwarder {
     pub(super) fn wake_at(&self) -> Time {
         self.go_on.into_iter().chain(self.gate.wake_at()).fold(Time::NEVER, Time::min)
-    }
-
-    pub(super) fn send_only_whole(&mut self, to: ValidatorIndex, only_whole: bool) {
-        match only_whole {
-            true => self.only_whole.insert(to),
-            false => self.only_whole.remove(&to),
-        };
     }
 
     pub(super) fn has_sent(&self, duty: Duty, (slot, number, index): (Slot, u16, u8)) -> bool {

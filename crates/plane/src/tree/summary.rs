@@ -30,12 +30,12 @@ impl WaveTrees {
     }
 
     /// Whether the zone of `validator` is served through relays, and not by the heads alone.
-    pub(crate) fn has_relays_near(&self, validator: ValidatorIndex) -> bool {
+    pub fn has_relays_near(&self, validator: ValidatorIndex) -> bool {
         self.zone_of(validator).is_some_and(|zone| self.zones[zone].size.leaves() > 0)
     }
 
     /// Whether `validator` is the head or a relay of any of the trees.
-    pub(crate) fn gives_duty(&self, cluster: &Cluster, validator: ValidatorIndex) -> bool {
+    pub fn gives_duty(&self, cluster: &Cluster, validator: ValidatorIndex) -> bool {
         let rank = cluster.epoch(self.slot()).rank(validator);
         rank.and_then(|rank| self.duty.load.get(rank)).is_some_and(|&load| load > 0)
     }

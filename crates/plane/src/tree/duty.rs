@@ -63,7 +63,7 @@ pub struct Duty {
     /// The copies of every shred that the member sends, out of [`ONE`].
     pub load: Vec<u64>,
     /// The most copies of every shred that any one recipient gets from the heads, out of [`ONE`].
-    pub(crate) most_from_heads: u64,
+    pub most_from_heads: u64,
 }
 
 impl Duty {
@@ -352,7 +352,7 @@ pub fn link_budgets(cluster: &Cluster, epoch: &Epoch) -> Vec<u64> {
 }
 
 /// The same, where each rank has said what it `carries`.
-pub(crate) fn measured_budgets(
+pub fn measured_budgets(
     cluster: &Cluster,
     epoch: &Epoch,
     carries: impl Fn(usize) -> RateCode,
