@@ -1,6 +1,7 @@
 //! Which blocks the layer above has said that it holds, and which slots it is done with.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use kestrel_shred::{BlockInfo, BlockRef, Lanes, PerLane, PublicKey, Slot};
 
@@ -9,14 +10,18 @@ pub struct Held {
     blocks: BTreeMap<Slot, Vec<BlockInfo>>,
     /// No block of a lower place of the lane matters any more.
     floors: PerLane<Slot>,
+    /// For the plane's view: a place of each lane that is beyond every block that has been held, and not below the floor.
+    pub(crate) fresh_from: Arc<PerLane<Slot>>,
 }
 
 impl Held {
     pub(crate) fn new(lanes: Lanes) -> Self {
-        Self { blocks: BTreeMap::new(), floors: PerLane::new(lanes, |_| Slot(0)) }
+        let floors = PerLane::new(lanes, |_| Slot(0));
+        Self { blocks: BTreeMap::new(), fresh_from: Arc::new(floors.clone()), floors }
     }
 
     pub(crate) fn insert(&mut self, info: BlockInfo) {
+        self.raise_fresh(info.block.slot, info.block.slot.next());
         if !self.has(info.block) {
             self.blocks.entry(info.block.slot).or_default().push(info);
         }
@@ -28,6 +33,13 @@ impl Held {
 
     pub(crate) fn raise_floor(&mut self, place: Slot) {
         self.floors[place] = self.floors[place].max(place);
+        self.raise_fresh(place, place);
+    }
+
+    fn raise_fresh(&mut self, lane_of: Slot, to: Slot) {
+        if self.fresh_from[lane_of] < to {
+            Arc::make_mut(&mut self.fresh_from)[lane_of] = to;
+        }
     }
 
     /// The place below which nothing matters in any lane.

@@ -10,10 +10,8 @@ use std::time::Duration;
 use kestrel_link::io::compute::Compute;
 use kestrel_link::rate_limiter::RateLimiter;
 use kestrel_link::time::{Time, ms};
-use kestrel_plane::{Rebuild, Rebuilt};
 use kestrel_shred::{EncodedSet, SetBytes};
 
-use crate::ingest::header_checks::{Checked, HeaderCheck};
 use crate::leader::pieces::Ticket;
 
 /// Work is handed out while it comes more often than this. A set makes two pieces, so that is a stream of
@@ -36,14 +34,12 @@ pub struct Job(Work);
 pub struct Done(pub(crate) Product);
 
 pub(crate) enum Work {
-    CheckHeader(Box<HeaderCheck>),
-    Rebuild(Box<Rebuild>),
+    OfShard(kestrel_plane::Job),
     Code(Ticket, SetBytes),
 }
 
 pub(crate) enum Product {
-    Checked(Box<Checked>),
-    Rebuilt(Box<Rebuilt>),
+    ForShard(kestrel_plane::Done),
     Coded(Ticket, Box<EncodedSet>),
 }
 
@@ -51,8 +47,7 @@ impl Job {
     /// Does the work.
     pub fn run(self, compute: &dyn Compute) -> Done {
         Done(match self.0 {
-            Work::CheckHeader(check) => Product::Checked(check.run(compute).into()),
-            Work::Rebuild(rebuild) => Product::Rebuilt(rebuild.run(compute).into()),
+            Work::OfShard(job) => Product::ForShard(job.run(compute)),
             Work::Code(ticket, bytes) => Product::Coded(ticket, bytes.encode().into()),
         })
     }

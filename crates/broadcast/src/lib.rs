@@ -1,7 +1,8 @@
 //! Kestrel Turbine's broadcast: sets, trees, relaying, recovery and leading. It knows no disk, fork or root.
 //!
 //! [`Broadcast`] is the state machine, and gives [`Output`] to whatever holds the blocks. [`Standalone`] is a whole node
-//! that holds them in memory. To follow a shred, read `broadcast/on_packet.rs` from the top.
+//! that holds them in memory. It is the *core* of a node's broadcast: the shreds themselves pass through a shard of
+//! `kestrel-plane`. To follow a set, read `broadcast/on_report.rs`.
 //!
 //! | module | what it holds |
 //! | --- | --- |

@@ -1,31 +1,44 @@
-//! Kestrel Turbine's data plane: what handles the bytes of shreds. The *core*, in `kestrel-broadcast`, makes the decisions.
+//! Kestrel Turbine's data plane. A [`Shard`] owns the bytes: it admits, checks, relays and rebuilds the shreds of waves.
+//! The *core*, in `kestrel-broadcast`, owns the decisions.
 //!
-//! The plane tells the core of sets, by [`Report`]s, and the core steers it by [`Order`]s. Neither reads the other's tables.
+//! A shard tells the core of sets by [`Report`]s, and hands it the packets that it cannot settle. The core steers the shard by
+//! [`Order`]s and by a [`View`]. Neither reads the other's tables. To follow a shred, read `shard/receive.rs` from the top.
 //!
 //! | module | what it holds |
 //! | --- | --- |
-//! | `seam` | the reports and the orders |
-//! | `view` | what the plane reads of the core's decisions |
+//! | `shard` | the state machine |
+//! | `seam`, `view` | what passes between it and the core |
 //! | `router` | the one interface that says who is owed a shred |
 //! | `tree`, `relay` | who relays which shred to whom under a relay map, and sending it on |
 //! | `stripes` | both of those where there are no relay maps |
+//! | `parked`, `unvetted` | packets that wait for their relay map, or for their set |
 //! | `sets` | the sets that are being gathered |
 //! | `partial_set` | the shreds of one set, until it is rebuilt |
 //! | `slabs` | the bound on the memory into which their payloads are copied |
+//! | `job`, `header_checks` | costly work that other threads may do |
 
 #![allow(missing_docs, reason = "most items are public only for the core")]
 
+mod header_checks;
+mod job;
+mod parked;
 mod partial_set;
 pub mod relay;
-pub mod router;
+mod router;
 mod seam;
 mod sets;
+mod shard;
 mod slabs;
 pub mod stripes;
 pub mod tree;
+mod unvetted;
 mod view;
 
-pub use partial_set::{InsertOutcome, Rebuild, Rebuilt};
-pub use seam::{Arrivals, Holding, Order, Progress, Report, SetKey};
-pub use sets::{BareOutcome, Sets};
+pub use job::{Done, Job};
+pub use router::Notice;
+pub use seam::{
+    Arrivals, Core, Handover, Holding, Loan, Order, Progress, Pushed, Referral, Report, SetKey,
+    awaited_slot, is_fed,
+};
+pub use shard::{Shard, Turn};
 pub use view::View;

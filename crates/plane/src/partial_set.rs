@@ -22,14 +22,15 @@ use kestrel_link::wire::packet::{KeyPrefix, Packet, UnhashedBarePacket};
 use kestrel_link::wire::relay_map::RelayMapId;
 use kestrel_link::wire::shred_bitmap::ShredBitmap;
 use kestrel_shred::{
-    BadCode, CodedSet, Payload, Place, Slab, UnhashedBare, VerifiedHeader, VerifiedShred,
+    BadCode, CodedSet, Payload, Place, SignedHeader, Slab, UnhashedBare, VerifiedHeader,
+    VerifiedShred,
 };
 
 use crate::seam::{Holding, SetKey};
 use crate::slabs::{Lease, Slabs};
 
 /// What a shred did for its set.
-pub enum InsertOutcome {
+pub(crate) enum InsertOutcome {
     /// The set had no use for it.
     Spare,
     /// It counts, and more are needed.
@@ -41,7 +42,7 @@ pub enum InsertOutcome {
     /// The set has passed its check. The list has those who were found to have sent garbled shreds.
     Rebuilt(Arc<CodedSet>, Vec<ValidatorIndex>),
     /// The verified shreds alone are enough, and they show that the set is badly coded.
-    Invalid,
+    Invalid(Box<SignedHeader>),
     /// The set failed its check. These packets have been taken out of it, and must be vetted.
     Recheck(Vec<Packet>),
     /// The set failed its check although every bare shred was vetted, and has begun a search.
@@ -50,40 +51,40 @@ pub enum InsertOutcome {
 
 impl InsertOutcome {
     /// Whether the set has taken the shred.
-    pub fn is_useful(&self) -> bool {
+    pub(crate) fn is_useful(&self) -> bool {
         !matches!(self, Self::Spare | Self::Rebuilding)
     }
 }
 
 /// The first try to rebuild a set, from just enough shreds. Any thread can make it.
-pub struct Rebuild {
+pub(crate) struct Rebuild {
     header: VerifiedHeader,
     shreds: PartialSet,
     secret: u64,
 }
 
 /// Its result. A set that has failed its check comes back as it was.
-pub struct Rebuilt {
+pub(crate) struct Rebuilt {
     header: VerifiedHeader,
     result: Result<Arc<CodedSet>, PartialSet>,
 }
 
 impl Rebuilt {
-    pub fn set(&self) -> SetKey {
+    pub(crate) fn set(&self) -> SetKey {
         SetKey::of(&self.header)
     }
 
-    pub fn has_passed(&self) -> bool {
+    pub(crate) fn has_passed(&self) -> bool {
         self.result.is_ok()
     }
 }
 
 impl Rebuild {
-    pub fn set(&self) -> SetKey {
+    pub(crate) fn set(&self) -> SetKey {
         SetKey::of(&self.header)
     }
 
-    pub fn run(self, compute: &dyn Compute) -> Rebuilt {
+    pub(crate) fn run(self, compute: &dyn Compute) -> Rebuilt {
         let Self { header, mut shreds, secret } = self;
         Rebuilt { result: shreds.decode(compute, &header, secret).or(Err(shreds)), header }
     }
@@ -366,7 +367,7 @@ impl PartialSet {
 
     fn failed(&mut self, out: &mut Outputs, header: &VerifiedHeader) -> InsertOutcome {
         if self.verified.len() == header.shape.data() {
-            return InsertOutcome::Invalid;
+            return InsertOutcome::Invalid(Box::new(**header));
         }
         self.has_failed = true;
         let slab = self.slab.take();

@@ -14,10 +14,10 @@ use crate::stripes::StripeRouter;
 use crate::view::View;
 
 /// A shred's slot, the number of its set, and its index. Every version of a set is routed alike.
-pub type Position = (Slot, u16, u8);
+pub(crate) type Position = (Slot, u16, u8);
 
 /// A shred names this relay map, which the view lacks.
-pub struct UnknownMap(pub RelayMapId);
+pub(crate) struct UnknownMap(pub RelayMapId);
 
 /// What a router has to tell the core of a slot.
 pub enum Notice {
@@ -30,7 +30,7 @@ pub enum Notice {
 }
 
 /// Sends shreds on, each at most once and within budgets.
-pub trait Router: Send {
+pub(crate) trait Router: Send {
     /// Goes by `view` from now on.
     fn follow(&mut self, view: &View);
 
@@ -76,7 +76,7 @@ pub trait Router: Send {
 }
 
 /// The router that `cluster` uses.
-pub fn for_cluster(cluster: &Cluster, view: &View) -> Box<dyn Router> {
+pub(crate) fn for_cluster(cluster: &Cluster, view: &View) -> Box<dyn Router> {
     match cluster.uses_stripes() {
         true => Box::new(StripeRouter::new(view)),
         false => Box::new(TreeRouter::new(view)),

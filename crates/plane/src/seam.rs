@@ -1,18 +1,42 @@
-//! What passes between the plane and the core.
+//! What passes between a shard and the core.
 //!
 //! Every value here owns its data, and each way keeps its order. Nothing depends on how long a value is under way:
 //!
 //! - A [`Progress`] is a set's whole state and not a change, and one follows each order that changes a set. So a report
 //!   that has crossed an order is put right by the next.
 //! - Only [`Report::Rebuilt`] makes a set whole, and it brings the bytes. So no stale report can make a block of sets that were dropped.
-//! - A report of a set that the core has forgotten is ignored, and so is an order for one that the plane has.
+//! - A report of a set that the core has forgotten is ignored, and so is an order for one that the shard has.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use kestrel_link::Link;
 use kestrel_link::cluster::epoch::ValidatorIndex;
+use kestrel_link::io::env::Env;
 use kestrel_link::time::Time;
+use kestrel_link::wire::message::Message;
+use kestrel_link::wire::nonce::Nonce;
+use kestrel_link::wire::packet::{Body, Packet, Route};
+use kestrel_link::wire::relay_map::RelayMapId;
 use kestrel_link::wire::shred_bitmap::ShredBitmap;
-use kestrel_shred::{CodedSet, Header, SetId, SignedHeader, Slot, VerifiedHeader, VerifiedShred};
+use kestrel_shred::{
+    CodedSet, Header, SetId, Shred, SignedHeader, Slot, VerifiedHeader, VerifiedShred,
+};
+
+use crate::job::Job;
+use crate::router::Notice;
+use crate::view::View;
+
+/// The core, as a shard sees it. On the core's own thread a report is acted on at once, and the shard obeys the orders
+/// that follow before it goes on. Nothing else needs that, so on another thread these can be two queues.
+pub trait Core {
+    fn hear(&mut self, link: &mut Link, report: Report);
+
+    fn poll_order(&mut self) -> Option<Order>;
+
+    /// Counts one costly step, and says whether that may be handed out as a [`Report::Job`].
+    fn takes_job(&mut self, now: Time) -> bool;
+}
 
 /// Names a set, in a way that is quick to look up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -65,7 +89,7 @@ impl Default for Arrivals {
     }
 }
 
-/// What the plane holds of a set that is short of shreds.
+/// What a shard holds of a set that is short of shreds.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Holding {
     /// The indices that need not be asked for. They are fewer than the set needs.
@@ -83,13 +107,56 @@ pub struct Progress {
     pub holding: Option<Holding>,
 }
 
-/// What the plane tells the core. Only progress comes more than once or twice for a set, and that once for each
-/// [flush](crate::Sets::flush), however many shreds have come.
+/// The pushes that have come since the last such report.
+#[derive(Default)]
+pub struct Pushed {
+    /// What they have taken of the link.
+    pub bytes: usize,
+    /// Those who have pushed a shred that was of use.
+    pub helpers: Vec<ValidatorIndex>,
+}
+
+/// An authentic packet that changes hands.
+pub struct Handover {
+    pub from: ValidatorIndex,
+    pub packet: Packet,
+    /// Whether whoever settles it counts its outcome. One that has waited was counted when it came.
+    pub is_counted: bool,
+}
+
+/// Why a shard hands the core a packet.
+pub enum Referral {
+    /// It is from a guest, who may have no right to send it.
+    Guest,
+    /// It is of a slot that [awaits its opening](awaited_slot).
+    Unopened,
+    /// It is an answer for which the last set of this slot has no use. It matters only if the core has asked for that
+    /// slot's tail, since whoever gives that has the block.
+    Tail(Slot),
+    /// It is a message, evidence, an answer to a request, or a shred of an unknown set that only the core may let in.
+    Other,
+}
+
+/// A peer's request for shreds of a set that is still short here.
+#[derive(Clone, Copy)]
+pub struct Loan {
+    pub asker: ValidatorIndex,
+    pub nonce: Nonce,
+    pub set: SetKey,
+    /// The indices that the asker has.
+    pub held: ShredBitmap,
+    pub count: u8,
+}
+
+/// What a shard tells the core. The shreds of waves and pushes make a few of these for each set, and none for each packet.
 pub enum Report {
+    /// A member has sent a shred of an unknown set, whose signature is about to be checked. It may prove a conflict.
+    Unknown(ValidatorIndex, Shred),
     /// A set has entered memory with this shred.
-    Seen(VerifiedShred),
+    Seen(Route, VerifiedShred),
+    /// It comes once in a [turn](crate::Turn) for each set that has changed, and before any report that needs it.
     Progress(Progress),
-    /// A set has passed its check. Its progress has just been reported.
+    /// A set has passed its check.
     Rebuilt {
         coded: Arc<CodedSet>,
         /// Those who were found to have sent garbled shreds of it.
@@ -97,10 +164,35 @@ pub enum Report {
     },
     /// Verified shreds alone show that the set is badly coded.
     Invalid(Box<SignedHeader>),
+    Pushed(Pushed),
+    Router(Notice),
+    /// Packets wait for this relay map, and this member is to be asked for it (R1).
+    LacksMap(ValidatorIndex, Slot, RelayMapId),
+    Job(Job),
+
+    Referred(Referral, Handover),
+    /// What has become of an answer to a request, or of any whole shred at a node that follows upstreams.
+    Received {
+        from: ValidatorIndex,
+        route: Route,
+        shred: Shred,
+        is_useful: bool,
+    },
+    /// The verified shreds for an [`Order::Lend`]; `None` if the set is no longer short.
+    Lent(Loan, Option<Vec<Shred>>),
 }
 
-/// What the core tells the plane.
+/// What the core tells a shard.
 pub enum Order {
+    View(View),
+    /// The view now has this relay map.
+    MapKnown(Slot, RelayMapId),
+    /// Drop the bare shreds of these members, whom the view now bans.
+    Purge(Vec<ValidatorIndex>),
+    ForgetPeer(ValidatorIndex),
+    /// Forget how these slots were relayed, since their epoch has come or gone.
+    ForgetWaves(RangeInclusive<Slot>),
+
     /// This node has made the set as its leader, so it needs no shred of it.
     Adopt(VerifiedHeader),
     /// Gather the set afresh, whatever its stage.
@@ -113,9 +205,32 @@ pub enum Order {
     Empty(Slot),
     /// Drop the slot's sets altogether.
     Forget(Slot),
+
+    /// Relay and use the whole shred in this packet, which the core has checked and let in.
+    Take(Handover, Route, VerifiedShred),
+    /// Handle this packet, without waiting for its slot to be opened.
+    Handle(Handover),
+    Lend(Loan),
+}
+
+/// The slot of a shred or a relay map that came without being asked for, if the client has yet to open it (S2).
+pub fn awaited_slot(env: &Env, body: &Body) -> Option<Slot> {
+    let slot = match body {
+        Body::Shred(Route::Repair, _) => None,
+        Body::Shred(_, shred) => Some(shred.signed_header().slot),
+        Body::Bare(_, shred) => Some(shred.place().slot),
+        Body::Message(bytes) => Message::relay_map_slot(bytes),
+    };
+    slot.filter(|&it| env.awaits_opening(it))
+}
+
+/// Whether this node gets the block of `slot` from a feed, and so has nothing to relay, or to tell its leader.
+pub fn is_fed(link: &Link, slot: Slot) -> bool {
+    link.out.is_following()
+        && link.env.me.is_none_or(|me| link.env.cluster.epoch(slot).member(me).is_none())
 }
 
 const _: fn() = || {
     fn crosses_threads<T: Send + 'static>() {}
-    crosses_threads::<(Report, Order)>();
+    crosses_threads::<(Report, Order, crate::Shard)>();
 };

@@ -3,16 +3,16 @@
 //! Everything is keyed by set id, so versions of a slot are never combined (I3). A set's shreds are kept only until it is
 //! rebuilt. The caller decides which sets may enter, and the core when they leave, which bounds the memory.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::env::Env;
 use kestrel_link::io::outputs::Outputs;
 use kestrel_link::wire::packet::{Route, UnhashedBarePacket};
-use kestrel_shred::{Place, SetId, Shred, Slot, Unhashed, VerifiedHeader, VerifiedShred};
+use kestrel_shred::{Header, Place, SetId, Shred, Slot, Unhashed, VerifiedHeader, VerifiedShred};
 
 use crate::partial_set::{InsertOutcome, PartialSet, Rebuilt};
-use crate::seam::{Arrivals, Order, Progress, Report, SetKey};
+use crate::seam::{Arrivals, Progress, SetKey};
 use crate::slabs::Slabs;
 
 /// This many sets of a slot may search at full speed for garbled shreds, which is enough to find
@@ -23,7 +23,7 @@ const MOST_QUICK_SEARCHES: usize = 8;
 #[expect(clippy::large_enum_variant, reason = "a box would cost each shred one more cache miss")]
 enum Stage {
     Partial(PartialSet),
-    /// It has had enough shreds, and they have gone with a [`Rebuild`](crate::Rebuild).
+    /// It has had enough shreds, and they have gone with a [`Rebuild`](crate::partial_set::Rebuild).
     Rebuilding,
     /// It is whole or invalid, and needs no shred.
     Closed,
@@ -35,17 +35,17 @@ struct Gathering {
     arrivals: Arrivals,
     /// Whether it takes only shreds that this node has asked for.
     only_asked: bool,
-    /// Whether it has changed since its progress was reported. It is then in [`Outbox::changed`].
+    /// Whether it has changed since its progress was reported. It is then in [`Changed`].
     has_changed: bool,
 }
 
 impl Gathering {
     /// Notes that a shred has come, whether or not the set has a use for it.
-    fn note_arrival(&mut self, outbox: &mut Outbox, route: Route, index: u8) {
+    fn note_arrival(&mut self, changed: &mut Changed, route: Route, index: u8) {
         let is_first_wave =
             matches!(route, Route::Tree(_) | Route::Head(_)) && !route.is_later_wave();
         if is_first_wave && self.arrivals.arrived.insert(index) {
-            outbox.note_change(self);
+            changed.note(self);
         }
     }
 
@@ -53,18 +53,18 @@ impl Gathering {
     fn insert(
         &mut self,
         env: &Env,
-        outbox: &mut Outbox,
+        changed: &mut Changed,
         (route, index): (Route, u8),
         add: impl FnOnce(&mut PartialSet, &VerifiedHeader) -> InsertOutcome,
     ) -> InsertOutcome {
-        self.note_arrival(outbox, route, index);
+        self.note_arrival(changed, route, index);
         if self.only_asked && !route.is_repair() {
             return InsertOutcome::Spare;
         }
         let outcome = self.advance(add);
         if outcome.is_useful() {
             self.note_use(env, route);
-            outbox.report(self, &outcome);
+            changed.note(self);
         }
         outcome
     }
@@ -99,7 +99,7 @@ impl Gathering {
                 assert_eq!(coded.header().id(), self.header.id(), "I3: another set was rebuilt");
                 self.stage = Stage::Closed;
             }
-            InsertOutcome::Invalid => self.stage = Stage::Closed,
+            InsertOutcome::Invalid(_) => self.stage = Stage::Closed,
             _ => {}
         }
         outcome
@@ -110,50 +110,16 @@ impl Gathering {
     }
 }
 
-/// What the core has yet to hear.
+/// The sets whose progress the core has yet to hear. Each turn ends with none.
 #[derive(Default)]
-struct Outbox {
-    /// The caller drains this after each packet, which bounds it.
-    reports: VecDeque<Report>,
-    /// At most one entry for each set, and for each report since the last flush.
-    changed: Vec<SetKey>,
-}
+struct Changed(Vec<SetKey>);
 
-impl Outbox {
-    fn note_change(&mut self, set: &mut Gathering) {
+impl Changed {
+    fn note(&mut self, set: &mut Gathering) {
         if !std::mem::replace(&mut set.has_changed, true) {
-            self.changed.push(SetKey::of(&set.header));
+            self.0.push(SetKey::of(&set.header));
         }
     }
-
-    fn report_progress(&mut self, set: &mut Gathering) {
-        set.has_changed = false;
-        let (arrivals, holding) = (set.arrivals, set.partial().map(PartialSet::holding));
-        let set = SetKey::of(&set.header);
-        self.reports.push_back(Report::Progress(Progress { set, arrivals, holding }));
-    }
-
-    /// Reports at once that a set is closed. Any other `outcome` waits for the next flush.
-    fn report(&mut self, set: &mut Gathering, outcome: &InsertOutcome) {
-        let report = match outcome {
-            InsertOutcome::Rebuilt(coded, garblers) => {
-                Report::Rebuilt { coded: coded.clone(), garblers: garblers.clone() }
-            }
-            InsertOutcome::Invalid => Report::Invalid(Box::new(*set.header)),
-            _ => return self.note_change(set),
-        };
-        self.report_progress(set);
-        self.reports.push_back(report);
-    }
-}
-
-/// What became of a bare shred that has not been vetted.
-pub enum BareOutcome {
-    Inserted(InsertOutcome),
-    /// It waits as it is, until its set can take it.
-    Parked,
-    /// Its set is unknown, or is being rebuilt, or takes only vetted shreds.
-    MustBeVetted,
 }
 
 #[derive(Default)]
@@ -189,13 +155,6 @@ impl SlotSets {
         (versions.last_mut().expect("it was just added"), true)
     }
 
-    /// The set of `shred`. A new one is reported.
-    fn enter(&mut self, outbox: &mut Outbox, shred: &VerifiedShred) -> &mut Gathering {
-        let (set, is_new) = self.entry(shred.header());
-        outbox.reports.extend(is_new.then(|| Report::Seen(shred.clone())));
-        set
-    }
-
     /// Slows a search that a set has just begun by this `outcome`, if the slot has had too many.
     fn limit_searches(&mut self, SetKey { number, id, .. }: SetKey, outcome: &InsertOutcome) {
         if !matches!(outcome, InsertOutcome::Garbled) {
@@ -212,59 +171,66 @@ impl SlotSets {
 
 /// The sets of the slots that are live, and of those that are being repaired.
 #[derive(Default)]
-pub struct Sets {
+pub(crate) struct Sets {
     slots: BTreeMap<Slot, SlotSets>,
     slabs: Slabs,
-    outbox: Outbox,
+    changed: Changed,
 }
 
 impl Sets {
-    /// The next thing for the core.
-    pub fn poll(&mut self) -> Option<Report> {
-        self.outbox.reports.pop_front()
+    /// The progress of a set, if it has changed since it was last taken.
+    pub(crate) fn take_progress(&mut self, key: SetKey) -> Option<Progress> {
+        let set = self.slots.get_mut(&key.slot)?.get_mut(key.number, key.id)?;
+        std::mem::take(&mut set.has_changed).then(|| Progress {
+            set: key,
+            arrivals: set.arrivals,
+            holding: set.partial().map(PartialSet::holding),
+        })
     }
 
-    /// Reports the progress of every set that has changed since it was last reported.
-    pub fn flush(&mut self) {
-        while let Some(SetKey { slot, number, id }) = self.outbox.changed.pop() {
-            let set = self.slots.get_mut(&slot).and_then(|it| it.get_mut(number, id));
-            if let Some(set) = set.filter(|it| it.has_changed) {
-                self.outbox.report_progress(set);
+    /// The same for any such set.
+    pub(crate) fn next_progress(&mut self) -> Option<Progress> {
+        loop {
+            let key = self.changed.0.pop()?;
+            if let Some(progress) = self.take_progress(key) {
+                return Some(progress);
             }
         }
     }
 
-    /// Whether the core has been told everything.
-    pub fn is_reported(&self) -> bool {
-        self.outbox.reports.is_empty() && self.outbox.changed.is_empty()
+    /// Lets a set in, and returns whether it is new.
+    pub(crate) fn enter(&mut self, header: VerifiedHeader) -> bool {
+        self.slots.entry(header.slot).or_default().entry(header).1
     }
 
-    /// Carries out an order of the core.
-    pub fn obey(&mut self, order: Order) {
-        match order {
-            Order::Adopt(header) => {
-                self.slots.entry(header.slot).or_default().entry(header).0.stage = Stage::Closed;
-            }
-            Order::Reopen { set: SetKey { slot, number, id }, only_asked } => {
-                if let Some(set) = self.slots.get_mut(&slot).and_then(|it| it.get_mut(number, id)) {
-                    set.stage = Stage::Partial(PartialSet::default());
-                    set.only_asked = only_asked;
-                    self.outbox.note_change(set);
-                }
-            }
-            Order::Empty(slot) => {
-                let sets = self.slots.get_mut(&slot).into_iter().flat_map(|it| &mut it.places);
-                for set in sets.flatten().filter(|set| set.partial().is_some()) {
-                    set.stage = Stage::Partial(PartialSet::default());
-                    self.outbox.note_change(set);
-                }
-            }
-            Order::Forget(slot) => _ = self.slots.remove(&slot),
+    /// Lets in a set that needs no shred.
+    pub(crate) fn adopt(&mut self, header: VerifiedHeader) {
+        self.slots.entry(header.slot).or_default().entry(header).0.stage = Stage::Closed;
+    }
+
+    /// Starts a set afresh, whatever its stage.
+    pub(crate) fn reopen(&mut self, SetKey { slot, number, id }: SetKey, only_asked: bool) {
+        if let Some(set) = self.slots.get_mut(&slot).and_then(|it| it.get_mut(number, id)) {
+            (set.stage, set.only_asked) = (Stage::Partial(PartialSet::default()), only_asked);
+            self.changed.note(set);
         }
+    }
+
+    /// Drops the shreds of the sets of `slot` that are short.
+    pub(crate) fn empty(&mut self, slot: Slot) {
+        let sets = self.slots.get_mut(&slot).into_iter().flat_map(|it| &mut it.places);
+        for set in sets.flatten().filter(|set| set.partial().is_some()) {
+            set.stage = Stage::Partial(PartialSet::default());
+            self.changed.note(set);
+        }
+    }
+
+    pub(crate) fn forget(&mut self, slot: Slot) {
+        self.slots.remove(&slot);
     }
 
     /// Lets the bound on slabs follow the traffic. It is due once in each of the link's sweeps.
-    pub fn sweep(&mut self) {
+    pub(crate) fn sweep(&mut self) {
         self.slabs.sweep();
     }
 
@@ -277,28 +243,39 @@ impl Sets {
     }
 
     /// The checked header of the set that `shred` claims to be of, if that set is known.
-    pub fn header_of(&self, shred: &Shred) -> Option<&VerifiedHeader> {
+    pub(crate) fn header_of(&self, shred: &Shred) -> Option<&VerifiedHeader> {
         Some(&self.get(SetKey::of(shred.signed_header()))?.header)
     }
 
+    /// Whether any set of `slot` is known.
+    pub(crate) fn has_slot(&self, slot: Slot) -> bool {
+        self.slots.contains_key(&slot)
+    }
+
+    /// Whether a known set conflicts with `header`.
+    pub(crate) fn has_rival(&self, header: &Header) -> bool {
+        let sets = self.slots.get(&header.slot).into_iter().flat_map(|it| &it.places);
+        sets.flatten().any(|set| set.header.conflict(header).is_some())
+    }
+
     /// Whether any version of this set is known.
-    pub fn has_number(&self, slot: Slot, number: u16) -> bool {
+    pub(crate) fn has_number(&self, slot: Slot, number: u16) -> bool {
         !self.versions(slot, number).is_empty()
     }
 
     /// Whether a set is being rebuilt; `None` if it is not known.
-    pub fn is_rebuilding(&self, set: SetKey) -> Option<bool> {
+    pub(crate) fn is_rebuilding(&self, set: SetKey) -> Option<bool> {
         self.get(set).map(|it| matches!(it.stage, Stage::Rebuilding))
     }
 
     /// The checked shreds of a set that is known and not yet rebuilt.
-    pub fn verified_shreds(&self, set: SetKey) -> Option<&[VerifiedShred]> {
+    pub(crate) fn verified_shreds(&self, set: SetKey) -> Option<&[VerifiedShred]> {
         self.get(set)?.partial().map(PartialSet::verified)
     }
 
     /// If a whole shred claims a known set that has no use for it, notes its arrival. It then returns the set's header,
     /// and whether the set has come directly.
-    pub fn note_if_useless(
+    pub(crate) fn note_if_useless(
         &mut self,
         route: Route,
         shred: &Unhashed,
@@ -310,20 +287,20 @@ impl Sets {
             Stage::Partial(partial) => partial.has_verified(index),
             stage => matches!(stage, Stage::Closed),
         };
-        is_useless.then(|| set.note_arrival(&mut self.outbox, route, index))?;
+        is_useless.then(|| set.note_arrival(&mut self.changed, route, index))?;
         Some((&set.header, set.arrivals.is_direct))
     }
 
-    /// Notes that `shred` has come directly from its leader.
-    pub fn note_direct(&mut self, shred: &VerifiedShred) {
-        let sets = self.slots.entry(shred.signed_header().slot).or_default();
-        let set = sets.enter(&mut self.outbox, shred);
-        set.arrivals.is_direct = true;
-        self.outbox.note_change(set);
+    /// Notes that a shred of this set has come directly from its leader.
+    pub(crate) fn note_direct(&mut self, SetKey { slot, number, id }: SetKey) {
+        if let Some(set) = self.slots.get_mut(&slot).and_then(|it| it.get_mut(number, id)) {
+            set.arrivals.is_direct = true;
+            self.changed.note(set);
+        }
     }
 
-    /// Adds a whole shred to its set.
-    pub fn insert_whole(
+    /// Adds a whole shred to its set, unless that has been forgotten.
+    pub(crate) fn insert_whole(
         &mut self,
         env: &Env,
         out: &mut Outputs,
@@ -331,35 +308,35 @@ impl Sets {
         shred: VerifiedShred,
     ) -> InsertOutcome {
         let (key, index) = (SetKey::of(shred.signed_header()), shred.index());
-        let sets = self.slots.entry(key.slot).or_default();
-        let set = sets.enter(&mut self.outbox, &shred);
+        let Some(sets) = self.slots.get_mut(&key.slot) else { return InsertOutcome::Spare };
+        let Some(set) = sets.get_mut(key.number, key.id) else { return InsertOutcome::Spare };
         set.arrivals.seen = set.arrivals.seen.min(env.now);
         if !route.is_repair() {
             set.arrivals.begun = set.arrivals.begun.min(env.now);
         }
-        self.outbox.note_change(set);
-        let outcome = set.insert(env, &mut self.outbox, (route, index), |partial, header| {
+        self.changed.note(set);
+        let outcome = set.insert(env, &mut self.changed, (route, index), |partial, header| {
             partial.insert_verified(env, out, header, shred)
         });
         sets.limit_searches(key, &outcome);
         outcome
     }
 
-    /// Adds a bare shred whose MAC has not been checked, if its set is known and will take it so (I7).
-    pub fn insert_unvetted(
+    /// Adds a bare shred whose MAC has not been checked, if its set is known and will take it so (I7). Otherwise
+    /// it returns `None`, and the shred must be vetted.
+    pub(crate) fn insert_unvetted(
         &mut self,
         env: &Env,
         out: &mut Outputs,
         bare: &UnhashedBarePacket,
         may_defer: bool,
-    ) -> BareOutcome {
+    ) -> Option<InsertOutcome> {
         let accepts = |partial: &PartialSet| may_defer && partial.can_defer(bare);
         self.insert_bare(env, out, bare, None, accepts)
-            .map_or(BareOutcome::MustBeVetted, BareOutcome::Inserted)
     }
 
     /// Adds a bare shred that came from its parent in the tree.
-    pub fn insert_vetted(
+    pub(crate) fn insert_vetted(
         &mut self,
         env: &Env,
         out: &mut Outputs,
@@ -384,7 +361,7 @@ impl Sets {
         if usize::from(index) >= set.header.shape.total() || !set.partial().is_none_or(accepts) {
             return None;
         }
-        let outcome = set.insert(env, &mut self.outbox, (route, index), |partial, header| {
+        let outcome = set.insert(env, &mut self.changed, (route, index), |partial, header| {
             partial.insert_bare(env, out, &self.slabs, header, bare, vetted_from)
         });
         sets.limit_searches(SetKey { slot, number, id }, &outcome);
@@ -393,28 +370,28 @@ impl Sets {
 
     /// Takes the vetted shreds of these senders out of every set, since they have been found to garble.
     /// Returns the sets that are worth [another try](Self::try_again).
-    pub fn purge(&mut self, garblers: &[ValidatorIndex]) -> Vec<SetKey> {
+    pub(crate) fn purge(&mut self, garblers: &[ValidatorIndex]) -> Vec<SetKey> {
         let sets = self.slots.values_mut().flat_map(|it| it.places.iter_mut().flatten());
         let purged = sets.filter_map(|set| {
             let Stage::Partial(partial) = &mut set.stage else { return None };
             let is_enough = partial.purge(garblers, set.header.shape.data());
-            self.outbox.note_change(set);
+            self.changed.note(set);
             is_enough.then(|| SetKey::of(&set.header))
         });
         purged.collect()
     }
 
     /// Tries to rebuild a set from what a purge has left of it, since no further shred may come.
-    pub fn try_again(&mut self, env: &Env, out: &mut Outputs, key: SetKey) -> InsertOutcome {
+    pub(crate) fn try_again(&mut self, env: &Env, out: &mut Outputs, key: SetKey) -> InsertOutcome {
         let set = self.slots.get_mut(&key.slot).and_then(|it| it.get_mut(key.number, key.id));
         let Some(set) = set else { return InsertOutcome::Spare };
         let outcome = set.advance(|partial, header| partial.rebuild_if_enough(env, out, header));
-        self.outbox.report(set, &outcome);
+        self.changed.note(set);
         outcome
     }
 
     /// Takes the result of rebuilding a set, unless the set has been dropped or begun afresh since.
-    pub fn finish_rebuild(&mut self, out: &mut Outputs, rebuilt: Rebuilt) -> InsertOutcome {
+    pub(crate) fn finish_rebuild(&mut self, out: &mut Outputs, rebuilt: Rebuilt) -> InsertOutcome {
         let key = rebuilt.set();
         let Some(sets) = self.slots.get_mut(&key.slot) else { return InsertOutcome::Spare };
         let set = sets.get_mut(key.number, key.id);
@@ -426,7 +403,7 @@ impl Sets {
         if matches!(outcome, InsertOutcome::Rebuilt(..)) {
             self.slabs.note_rebuilt(set.header.len as usize);
         }
-        self.outbox.report(set, &outcome);
+        self.changed.note(set);
         sets.limit_searches(key, &outcome);
         outcome
     }

@@ -3,9 +3,10 @@
 //!
 //! | module | what it follows |
 //! | --- | --- |
-//! | [`on_packet`] | a shred, from its datagram to a whole block |
-//! | [`on_job`] | the costly steps of that way, when other threads take them |
-//! | [`on_message`] | any other packet |
+//! | [`on_report`] | a set, from the shard's first report of it to a whole block |
+//! | [`on_packet`] | a packet that the shard cannot settle |
+//! | [`on_message`] | a message among those |
+//! | [`on_job`] | costly steps, when other threads take them |
 //! | [`on_evidence`] | two versions of a slot, to a proof |
 //! | [`on_publish`] | this node's own block |
 //! | [`on_booking`] | the booking of its slot, and those that it keeps for others |
@@ -19,6 +20,7 @@ mod on_job;
 mod on_message;
 mod on_packet;
 mod on_publish;
+mod on_report;
 mod on_schedule;
 mod timers;
 mod view;
@@ -29,8 +31,7 @@ use std::sync::Arc;
 use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::time::Time;
 use kestrel_link::{Change, Link};
-use kestrel_plane::SetKey;
-use kestrel_plane::router::{self, Router};
+use kestrel_plane::{Order, SetKey, Shard, View};
 use kestrel_shred::{BlockInfo, BlockRef, SetId, Slot};
 
 use crate::booking::booker::Booker;
@@ -56,7 +57,7 @@ use crate::tree::compute::TreeCompute;
 /// the link's packets, and call [`tick`](Self::tick) again by [`next_deadline`](Self::next_deadline). It never calls
 /// the layer above, and reads nothing of it.
 pub struct Broadcast {
-    /// Collects shreds into sets.
+    /// Knows the sets that are in memory, and makes blocks of them.
     pub ingest: Ingest,
     /// Repairs the live slots, and fetches the blocks that the layer above wants.
     pub fetcher: Fetcher,
@@ -67,7 +68,12 @@ pub struct Broadcast {
     booker: Booker,
     keeper: Keeper,
     relay_maps: RelayMaps,
-    router: Box<dyn Router>,
+    /// It has the shreds. It is away during its own turns, so that the core can answer it only with orders.
+    shard: Option<Box<Shard>>,
+    /// The latest view that it was given.
+    view: View,
+    /// Its next turn drains this, and one follows each batch of orders.
+    orders: VecDeque<Order>,
     feedback: Feedback,
     partners: Partners,
     evidence: Evidence,
@@ -86,20 +92,24 @@ impl Broadcast {
     /// A broadcast that holds nothing, and signs nothing until it is [given a floor](Self::allow_signing_from).
     pub fn new(link: &Link, compute: Arc<dyn TreeCompute>) -> Self {
         let mut relay_maps = RelayMaps::new(compute);
+        let (ingest, held) = (Ingest::default(), Held::new(link.env.lanes()));
+        let view = on_report::make_view(&mut relay_maps, &ingest, &held);
         Self {
-            ingest: Ingest::default(),
+            ingest,
             fetcher: Fetcher::default(),
             server: Server::default(),
             leader: Leader::new(link.keys().transport_key.clone()),
             guard: SigningGuard::new(&link.env),
             booker: Booker::new(link),
             keeper: Keeper::new(&link.env),
-            router: router::for_cluster(&link.env.cluster, &relay_maps.view()),
+            shard: Some(Box::new(Shard::new(&link.env.cluster, view.clone()))),
+            view,
+            orders: VecDeque::new(),
             relay_maps,
             feedback: Feedback::default(),
             partners: Partners::default(),
             evidence: Evidence::default(),
-            held: Held::new(link.env.lanes()),
+            held,
             jobs: Jobs::default(),
             pinned: BTreeSet::new(),
             bytes_above: 0,
@@ -116,13 +126,12 @@ impl Broadcast {
 
     /// The next thing for the layer above.
     pub fn poll(&mut self) -> Option<Output> {
-        debug_assert!(self.ingest.sets.is_reported(), "the layer above would read a stale table");
         self.outputs.pop_front()
     }
 
     /// Says that the layer above has dropped a set that it was [given](Output::Set), so that the set is gathered again.
     pub fn hand_back(&mut self, (slot, number, id): (Slot, u16, SetId), how: Regather) {
-        self.ingest.reopen(SetKey { slot, number, id }, how);
+        self.ingest.assembly.reopen(SetKey { slot, number, id }, how);
     }
 
     /// Takes a block that is [whole](Output::Whole), and returns its sets in order. It returns `None` if the block has
@@ -152,7 +161,7 @@ impl Broadcast {
 
     /// Drops what memory has of the slots that `doomed` picks, so that they can be collected afresh.
     pub fn forget_slots(&mut self, doomed: impl Fn(Slot) -> bool) {
-        self.outputs.extend(self.ingest.forget(doomed).into_iter().map(Output::Abandoned));
+        self.outputs.extend(self.ingest.assembly.forget(doomed).into_iter().map(Output::Abandoned));
     }
 
     /// Drops the sets that are kept for wards, and then ends laps, until those and this node's own blocks fit `room`.
@@ -179,19 +188,10 @@ impl Broadcast {
         self.follow_link(link);
     }
 
-    /// The router, with the latest view.
-    fn router(&mut self) -> &mut dyn Router {
-        if self.relay_maps.has_changed() {
-            self.router.follow(&self.relay_maps.view());
-        }
-        &mut *self.router
-    }
-
     fn follow_link(&mut self, link: &mut Link) {
         while let Some(change) = link.poll_change() {
             if let Change::PeerForgotten(peer) = change {
                 self.relay_maps.record.forget_peer(peer);
-                self.router.forget_peer(peer);
                 self.ingest.forget_peer(peer);
                 self.feedback.forget_peer(peer);
                 self.partners.forget_peer(peer);
@@ -199,6 +199,8 @@ impl Broadcast {
                 self.evidence.early.forget_peer(peer);
                 self.fetcher.forget_peer(peer);
                 self.server.forget_peer(peer);
+                self.orders.push_back(Order::ForgetPeer(peer));
+                self.give_orders(link);
             }
             self.outputs.push_back(Output::Link(change));
         }

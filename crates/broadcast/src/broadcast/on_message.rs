@@ -5,9 +5,11 @@ use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::outcome::{Accepted, DropReason};
 use kestrel_link::wire::message::{Message, Probe, Request};
 use kestrel_link::wire::nonce::Nonce;
+use kestrel_plane::{Loan, Order, SetKey};
+use kestrel_shred::Shred;
 
 use crate::broadcast::Broadcast;
-use crate::ingest::parked::Awaited;
+use crate::ingest::assembly::Stage;
 use crate::output::Output;
 use crate::serve::Servable;
 
@@ -57,9 +59,9 @@ impl Broadcast {
                 (is_echo || is_from_ward).then_some(()).ok_or(DropReason::Unsolicited)?;
             }
             Message::RelayMap(part) => {
-                let awaited = Awaited::RelayMap(part.slot, part.id);
+                let is_known = Order::MapKnown(part.slot, part.id);
                 if self.relay_maps.learn(env, out, &mut link.signatures, from, part)? {
-                    self.ingest.release(awaited);
+                    self.orders.push_back(is_known);
                 }
             }
             Message::Book(nonce, book) => {
@@ -88,10 +90,35 @@ impl Broadcast {
         nonce: Nonce,
         request: Request,
     ) -> Result<Accepted, DropReason> {
+        if let Request::Shreds { slot, set, held, count } = request
+            && let Some(known) = self.ingest.assembly.find(slot, None, set)
+            && matches!(known.stage, Stage::Partial(_))
+        {
+            let set = SetKey::of(&known.header);
+            self.orders.push_back(Order::Lend(Loan { asker: from, nonce, set, held, count }));
+            return Ok(Accepted::PassedUp);
+        }
+        self.serve(link, from, (nonce, request), None)
+    }
+
+    /// Goes on with a request for a set that is still short here, now that the shard has given what it has.
+    pub(super) fn handle_lent(&mut self, link: &mut Link, loan: Loan, shreds: Option<Vec<Shred>>) {
+        let Loan { asker, nonce, set, held, count } = loan;
+        let request = Request::Shreds { slot: set.slot, set: set.id, held, count };
+        let outcome = self.serve(link, asker, (nonce, request), shreds);
+        link.out.count_outcome(outcome);
+    }
+
+    fn serve(
+        &mut self,
+        link: &mut Link,
+        from: ValidatorIndex,
+        (nonce, request): (Nonce, Request),
+        lent: Option<Vec<Shred>>,
+    ) -> Result<Accepted, DropReason> {
         let (env, out) = (&link.env, &mut link.out);
-        self.ingest.settle();
         let servable = Servable {
-            sets: &self.ingest.sets,
+            lent,
             assembly: &self.ingest.assembly,
             held: &self.held,
             relay_maps: &self.relay_maps,

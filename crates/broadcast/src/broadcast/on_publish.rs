@@ -53,7 +53,7 @@ impl Broadcast {
         self.pass_on_notices(&link.env);
         link.change_keys(keys);
         self.advance_to(link, link.env.now);
-        self.forget_waves(|_| true);
+        self.forget_waves(link, Slot(0)..=Slot(u64::MAX));
         self.feedback.probing.reschedule(&link.env);
         self.booker.clear();
         self.booker.reschedule(&link.env);
@@ -221,7 +221,7 @@ impl Broadcast {
             self.outputs.extend(coded.header().block().map(Output::Signed));
             self.tell_set_seen(&coded.shred(0));
             self.leader.turns.note_set(env.now, coded.header());
-            self.ingest.adopt(env.now, &coded);
+            self.ingest.assembly.adopt(env.now, &coded);
             self.partners.pushes.keep_own(env, &self.partners.circle, &coded);
             self.give_out(coded);
         }

@@ -17,7 +17,7 @@ impl Broadcast {
     pub fn enter_epoch(&mut self, link: &mut Link, cluster: Cluster, gained: RangeInclusive<Slot>) {
         link.adopt_cluster(Arc::new(cluster));
         self.follow_link(link);
-        self.forget_waves(|slot| gained.contains(&slot));
+        self.forget_waves(link, gained.clone());
         self.feedback.probing.reschedule(&link.env);
         self.booker.reschedule(&link.env);
         self.keeper.follow_epochs(&link.env);
@@ -32,7 +32,8 @@ impl Broadcast {
         if has_moved {
             link.env.set_cluster(Arc::new(link.env.cluster.keeping_epochs_from(needed_from)));
             let first_place = link.env.lanes().first_place(needed_from);
-            self.forget_waves(|slot| slot < first_place);
+            // The first slot that is kept has risen, so it is not 0.
+            self.forget_waves(link, Slot(0)..=Slot(first_place.0 - 1));
             self.leader.forget_before(&link.env, &mut link.out, first_place);
             self.pass_on_notices(&link.env);
         }

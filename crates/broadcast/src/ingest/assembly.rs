@@ -124,6 +124,12 @@ impl SlotState {
         self.places.iter().flatten()
     }
 
+    /// Notes that the sets that are short are to lose their shreds, and returns whether there are any.
+    fn empty_partial_sets(&mut self) -> bool {
+        let partial = self.places.iter_mut().flatten().filter(|set| set.holding().is_some());
+        partial.map(|set| set.stage = Stage::Partial(Holding::default())).count() > 0
+    }
+
     fn get(&self, number: u16, id: SetId) -> Option<&SetState> {
         self.places.get(usize::from(number))?.iter().find(|set| set.header.id() == id)
     }
@@ -205,7 +211,7 @@ pub struct Assembly {
     slots: BTreeMap<Slot, SlotState>,
     /// How many times a set has become whole.
     completions: u64,
-    /// The caller drains this after each call that takes the table mutably, which bounds it.
+    /// The plane's next turn drains this, and each sweep has one.
     orders: VecDeque<Order>,
 }
 
@@ -319,16 +325,16 @@ impl Assembly {
     }
 
     /// The next thing for the plane.
-    pub(super) fn poll_order(&mut self) -> Option<Order> {
+    pub(crate) fn poll_order(&mut self) -> Option<Order> {
         self.orders.pop_front()
     }
 
     /// Adds a set that the plane has let in.
-    pub(super) fn note_seen(&mut self, shred: &VerifiedShred) {
+    pub(crate) fn note_seen(&mut self, shred: &VerifiedShred) {
         self.slots.entry(shred.signed_header().slot).or_default().entry(shred);
     }
 
-    pub(super) fn note_progress(&mut self, Progress { set, arrivals, holding }: Progress) {
+    pub(crate) fn note_progress(&mut self, Progress { set, arrivals, holding }: Progress) {
         let Some(state) = self.slots.get_mut(&set.slot) else { return };
         let Some(set) = state.get_mut(set.number, set.id) else { return };
         set.arrivals = arrivals;
@@ -343,13 +349,13 @@ impl Assembly {
     }
 
     /// Notes that the plane has rebuilt a set. Returns whether the set is still in the table.
-    pub(super) fn note_rebuilt(&mut self, header: &SignedHeader) -> bool {
+    pub(crate) fn note_rebuilt(&mut self, header: &SignedHeader) -> bool {
         self.completions += 1;
         self.close(header, Stage::Whole(self.completions)).is_some()
     }
 
     /// The same for a set that is badly coded.
-    pub(super) fn note_invalid(&mut self, header: &SignedHeader) -> bool {
+    pub(crate) fn note_invalid(&mut self, header: &SignedHeader) -> bool {
         self.close(header, Stage::Invalid).is_some()
     }
 
@@ -361,7 +367,7 @@ impl Assembly {
     }
 
     /// Takes in a set that this node made as leader.
-    pub(super) fn adopt(&mut self, now: Time, coded: &CodedSet) {
+    pub(crate) fn adopt(&mut self, now: Time, coded: &CodedSet) {
         let witness = coded.shred(0);
         self.note_seen(&witness);
         self.note_rebuilt(coded.header());
@@ -410,7 +416,7 @@ impl Assembly {
     }
 
     /// Starts a set afresh, whatever its stage, since the layer above does not have it after all.
-    pub(super) fn reopen(&mut self, key @ SetKey { slot, number, id }: SetKey, how: Regather) {
+    pub(crate) fn reopen(&mut self, key @ SetKey { slot, number, id }: SetKey, how: Regather) {
         let Some(state) = self.slots.get_mut(&slot) else { return };
         let Some(set) = state.get_mut(number, id) else { return };
         let only_asked = set.only_asked || how == Regather::WhenAsked;
@@ -444,7 +450,7 @@ impl Assembly {
     }
 
     /// Empties the sets of `slot` that no block has claimed.
-    pub(super) fn begin_afresh(&mut self, slot: Slot) {
+    pub(crate) fn begin_afresh(&mut self, slot: Slot) {
         let sets = self.sets(slot).filter(|it| !it.claimed && !matches!(it.stage, Stage::Invalid));
         for set in Vec::from_iter(sets.map(|it| SetKey::of(&it.header))) {
             self.reopen(set, Regather::AtOnce);
@@ -452,13 +458,13 @@ impl Assembly {
     }
 
     /// Forgets the slots that `doomed` picks. Returns those with a set that no block claimed.
-    pub(super) fn forget(&mut self, doomed: impl Fn(Slot) -> bool) -> Vec<Slot> {
+    pub(crate) fn forget(&mut self, doomed: impl Fn(Slot) -> bool) -> Vec<Slot> {
         self.abandon(|&slot, _| doomed(slot))
     }
 
     /// Forgets the slots that are over, unless they are unfinished and repair is bringing more.
     /// A slot also stays while it is `pinned`. Returns the forgotten slots with a set that no block claimed.
-    pub(super) fn sweep(&mut self, env: &Env, pinned: &BTreeSet<Slot>) -> Vec<Slot> {
+    pub(crate) fn sweep(&mut self, env: &Env, pinned: &BTreeSet<Slot>) -> Vec<Slot> {
         let (now, schedule) = (env.now, env.schedule());
         let over = |&slot: &Slot, state: &mut SlotState| {
             let finished = || {
@@ -487,20 +493,20 @@ impl Assembly {
     }
 
     /// The same for all slots, so that the rest take about `room` bytes. The latest to have had a shred is kept.
-    pub(super) fn shrink_to(&mut self, room: usize) {
+    pub(crate) fn shrink_to(&mut self, room: usize) {
         self.keep_shreds((room / MAX_DATAGRAM_BYTES).max(1), |_| true);
     }
 
     /// Among the slots that are `counted`, empties all but the latest to have had shreds, which hold `room` of them.
     fn keep_shreds(&mut self, mut room: usize, counted: impl Fn(Slot) -> bool) {
-        let mut slots = Vec::from_iter(self.slots.iter().filter(|(slot, _)| counted(**slot)));
+        let mut slots = Vec::from_iter(self.slots.iter_mut().filter(|(slot, _)| counted(**slot)));
         slots.sort_by_key(|(_, state)| Reverse(state.touched));
         for (&slot, state) in slots {
-            let mut partial = state.sets().filter_map(SetState::holding).peekable();
-            if room == 0 && partial.peek().is_some() {
+            if room == 0 && state.empty_partial_sets() {
                 self.orders.push_back(Order::Empty(slot));
             }
-            room = room.saturating_sub(partial.map(|it| it.shreds).sum());
+            let held = state.sets().filter_map(SetState::holding);
+            room = room.saturating_sub(held.map(|it| it.shreds).sum());
         }
     }
 }

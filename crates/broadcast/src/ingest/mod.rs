@@ -1,43 +1,30 @@
-//! Collecting shreds into sets, and sets into blocks. [`Ingest`] decides which shreds may enter,
-//! and keeps those that have come too early.
+//! The core's part in collecting shreds into sets, and sets into blocks. [`Ingest`] decides which sets may enter where
+//! the plane cannot, and keeps the packets that have come before their slot was opened.
 //!
 //! | module | what it holds |
 //! | --- | --- |
 //! | [`unopened`] | packets that wait for the client to open their slot |
-//! | [`parked`], [`unvetted`] | packets that wait for their relay map, or for their set |
-//! | [`header_checks`] | the signatures that other threads are checking |
-//! | [`vetting`] | when a bare shred's sender is checked, and whose bare shreds are refused |
+//! | [`bans`] | whose bare shreds are refused |
 //! | [`assembly`] | the table of each slot's sets, until they make a block. Their shreds are in the plane. |
-//! | [`plane_seam`] | what keeps that table and the plane in step |
 
 pub mod assembly;
-pub(crate) mod header_checks;
-pub(crate) mod parked;
-pub(crate) mod plane_seam;
+mod bans;
 pub(crate) mod unopened;
-mod unvetted;
-mod vetting;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::env::Env;
 use kestrel_link::io::outcome::DropReason;
-use kestrel_link::io::outputs::Outputs;
 use kestrel_link::rate_limiter::RateLimiter;
 use kestrel_link::time::{Time, ms};
-use kestrel_link::wire::packet::{Packet, UnhashedBarePacket};
-use kestrel_plane::router::Router;
-use kestrel_plane::{BareOutcome, InsertOutcome, SetKey, Sets};
-use kestrel_shred::{Header, PublicKey, SetId, SignedHeader, Slot};
+use kestrel_shred::{Header, PublicKey, SignedHeader, Slot};
 
 use self::assembly::Assembly;
-use self::header_checks::HeaderChecks;
-use self::parked::{Awaited, Parked, Waiting};
+use self::bans::Bans;
 use self::unopened::Unopened;
-use self::vetting::{Verdict, Vetting};
 use crate::fetch::Trust;
 
 /// Of the slots that the client has jumped far over, ten a second are taken unasked, and 256 in a burst. A listed
@@ -60,16 +47,11 @@ pub(crate) struct Standing {
 #[derive(Default)]
 pub struct Ingest {
     pub assembly: Assembly,
-    pub(crate) sets: Sets,
     pub(crate) unopened: Unopened,
-    pub(crate) header_checks: HeaderChecks,
-    parked: Parked,
-    vetting: Vetting,
+    pub(crate) bans: Bans,
     jumped_slots: RateLimiter,
     /// What each leader has lately spent of that ration.
     jumped_by: BTreeMap<PublicKey, RateLimiter>,
-    /// Packets that were parked or must be vetted. It is empty between two received packets.
-    to_handle_again: VecDeque<Waiting>,
 }
 
 impl Ingest {
@@ -130,172 +112,25 @@ impl Ingest {
         spent > Some(JUMPED_SLOT_BURST / 2) && env.schedule().is_jumped(header.slot)
     }
 
-    /// Deals with a bare shred without authenticating it, if that can do no harm (I7).
-    pub(crate) fn insert_unvetted(
-        &mut self,
-        env: &Env,
-        out: &mut Outputs,
-        bare: &UnhashedBarePacket,
-    ) -> BareOutcome {
-        if self.vetting.has_bans() {
-            return BareOutcome::MustBeVetted;
-        }
-        let may_defer = self.vetting.may_defer(env.now);
-        match self.sets.insert_unvetted(env, out, bare, may_defer) {
-            BareOutcome::MustBeVetted if may_defer && self.parked.park_unvetted(bare) => {
-                BareOutcome::Parked
-            }
-            outcome => outcome,
-        }
-    }
-
-    /// Vets an authentic bare shred, and adds it to its set. Returns `None` if the shred has been
-    /// parked, because its header, or the relay map that it must be vetted by, is not known yet.
-    pub(crate) fn insert_authentic(
-        &mut self,
-        env: &Env,
-        out: &mut Outputs,
-        router: &mut dyn Router,
-        from: ValidatorIndex,
-        bare: &UnhashedBarePacket,
-        packet: &Packet,
-    ) -> Result<Option<InsertOutcome>, DropReason> {
-        let place = bare.shred.place;
-        let live = env.schedule().live(place.slot);
-        let is_rebuilding = self.sets.is_rebuilding(SetKey {
-            slot: place.slot,
-            number: place.number,
-            id: place.set,
-        });
-        let awaited = if self.vetting.is_banned(from) {
-            return Err(DropReason::ShredFromGarbler);
-        } else if env.now < live.start {
-            return Err(DropReason::Early);
-        } else if env.now >= live.end {
-            return Err(DropReason::ShredLate);
-        } else if is_rebuilding == Some(true) {
-            Awaited::Set(place.set)
-        } else if is_rebuilding.is_some() {
-            match vetting::vet(env, router, from, bare)? {
-                // Asking for the map may take long, and most sets turn out to need no vetting.
-                Verdict::UnknownMap => match self.sets.insert_unvetted(env, out, bare, true) {
-                    BareOutcome::Inserted(outcome) => return Ok(Some(outcome)),
-                    _ => Awaited::RelayMap(place.slot, bare.map),
-                },
-                Verdict::FromParent => {
-                    return Ok(Some(self.sets.insert_vetted(env, out, from, bare)));
-                }
-            }
-        } else if self.sets.has_number(place.slot, place.number) {
-            // A bare shred proves nothing against its leader. Its relay has the whole one.
-            return Err(DropReason::ShredOtherVersion);
-        } else {
-            Awaited::Set(place.set)
-        };
-        if self.park(env, awaited, from, packet) { Ok(None) } else { Err(DropReason::OverBudget) }
-    }
-
     /// Whether any present member has ever been found to garble shreds.
     pub(crate) fn has_known_garblers(&self) -> bool {
-        self.vetting.has_convicted()
+        self.bans.has_convicted()
     }
 
     /// Whether any relay has lately been found to garble shreds.
     pub(crate) fn knows_garblers(&self) -> bool {
-        self.vetting.has_bans()
-    }
-
-    /// Has the packets vetted that were taken out of a set which failed its check.
-    pub(crate) fn recheck(&mut self, now: Time, unvetted: Vec<Packet>) {
-        self.vetting.set_failed(now);
-        self.to_handle_again.extend(unvetted.into_iter().map(Waiting::Packet));
-    }
-
-    /// Refuses the bare shreds of these relays for a while, and drops those that they have sent.
-    /// Returns the sets that may be sound without them.
-    pub(crate) fn ban(&mut self, now: Time, garblers: Vec<ValidatorIndex>) -> Vec<SetKey> {
-        if garblers.is_empty() {
-            return Vec::new();
-        }
-        let purged = self.sets.purge(&garblers);
-        self.vetting.ban(now, garblers);
-        purged
-    }
-
-    /// Keeps `packet` until `awaited` comes, and returns whether there was room for it.
-    pub(crate) fn park(
-        &mut self,
-        env: &Env,
-        awaited: Awaited,
-        from: ValidatorIndex,
-        packet: &Packet,
-    ) -> bool {
-        self.parked.park(env, awaited, from, packet.clone())
-    }
-
-    /// Parks a whole shred if a job is checking the signature of its `set`, and returns whether it did.
-    pub(crate) fn park_for_header_check(
-        &mut self,
-        env: &Env,
-        from: ValidatorIndex,
-        set: SetId,
-        packet: &Packet,
-    ) -> bool {
-        self.header_checks.is_under_way(set)
-            && !from.is_guest()
-            && self.park(env, Awaited::Set(set), from, packet)
-    }
-
-    /// Lets the bare shreds of `set` wait unvetted, while a job has it.
-    pub(crate) fn await_job(&mut self, now: Time, set: SetId) {
-        self.parked.begin_wait(now, set);
-    }
-
-    /// Drops the shreds that have waited in case `set` failed its check. Any that have yet to be
-    /// verified, and so may be owed to others, stay for the check of their header.
-    pub(crate) fn drop_waiting(&mut self, set: SetId) {
-        if !self.header_checks.is_under_way(set) {
-            drop(self.parked.release(Awaited::Set(set)));
-        }
-    }
-
-    /// Sets free the packets that have waited for `awaited`.
-    pub(crate) fn release(&mut self, awaited: Awaited) {
-        self.to_handle_again.extend(self.parked.release(awaited));
-    }
-
-    /// The next packet that has been set free, or that must be vetted.
-    pub(crate) fn next_to_handle_again(&mut self) -> Option<Waiting> {
-        self.to_handle_again.pop_front()
-    }
-
-    pub(crate) fn wake_at(&self) -> Time {
-        self.parked.wake_at()
-    }
-
-    /// Asks for the relay maps that packets wait for.
-    pub(crate) fn tick(&mut self, env: &Env, out: &mut Outputs) {
-        self.parked.tick(env, out);
+        !self.bans.banned.is_empty()
     }
 
     pub(crate) fn forget_peer(&mut self, peer: ValidatorIndex) {
-        // Strangers decide how many guests are dropped, and no guest's bare shred is ever kept as vetted.
-        if !peer.is_guest() {
-            self.sets.purge(&[peer]);
-            self.settle();
-        }
         self.unopened.forget_peer(peer);
-        self.parked.forget_peer(peer);
-        self.vetting.forget_peer(peer);
+        self.bans.forget_peer(peer);
     }
 
-    /// Drops the packets, the bans and the slots that have expired. See [`Assembly::sweep`] for the
-    /// slots that stay.
+    /// Drops the bans and the slots that have expired. See [`Assembly::sweep`] for the slots that stay.
     pub(crate) fn sweep(&mut self, env: &Env, pinned: &BTreeSet<Slot>) -> Vec<Slot> {
-        self.parked.sweep(env.now);
-        self.vetting.sweep(env.now);
+        self.bans.sweep(env.now);
         self.jumped_by.retain(|_, it| !it.backlog(env.now).is_zero());
-        self.sets.sweep();
-        self.change(|assembly| assembly.sweep(env, pinned))
+        self.assembly.sweep(env, pinned)
     }
 }

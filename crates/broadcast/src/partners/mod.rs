@@ -26,6 +26,7 @@ use kestrel_link::time::Time;
 use kestrel_link::wire::nonce::Nonce;
 use kestrel_link::wire::packet::KeyPrefix;
 use kestrel_link::wire::status::Status;
+use kestrel_plane::Pushed;
 
 use self::circle::Circle;
 use self::pushes::Pushes;
@@ -72,10 +73,10 @@ impl Partners {
         }
     }
 
-    /// Notes that `from` has pushed a shred that was of use.
-    pub fn note_push(&mut self, now: Time, from: ValidatorIndex, datagram_len: usize) {
-        self.circle.note_push(now, from);
-        self.statuses.note_push(datagram_len);
+    /// Notes what this node has been pushed.
+    pub fn note_pushes(&mut self, now: Time, Pushed { bytes, helpers }: Pushed) {
+        helpers.into_iter().for_each(|from| self.circle.note_push(now, from));
+        self.statuses.note_pushes(bytes);
     }
 
     pub fn forget_peer(&mut self, peer: ValidatorIndex) {

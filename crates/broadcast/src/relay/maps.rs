@@ -21,9 +21,9 @@ use kestrel_link::io::outputs::Outputs;
 use kestrel_link::signature_budget::SignatureBudget;
 use kestrel_link::wire::message::Message;
 use kestrel_link::wire::relay_map::{RelayMapId, RelayMapPart};
-use kestrel_plane::View;
+use kestrel_plane::Notice;
 use kestrel_plane::relay::maps::{KnownMaps, Waves};
-use kestrel_plane::router::Notice;
+use kestrel_plane::stripes::Seats;
 use kestrel_shred::Slot;
 
 use crate::relay_record::RelayRecord;
@@ -150,12 +150,12 @@ impl RelayMaps {
     }
 
     /// What the plane is to route by.
-    pub(crate) fn view(&mut self) -> View {
+    pub(crate) fn routes(&mut self) -> (KnownMaps, Seats) {
         self.has_changed = false;
-        View { maps: self.waves.known.clone(), seats: self.stripes.seats() }
+        (self.waves.known.clone(), self.stripes.seats())
     }
 
-    /// Whether the latest [view](Self::view) is out of date.
+    /// Whether the latest [routes](Self::routes) are out of date.
     pub(crate) fn has_changed(&self) -> bool {
         self.has_changed || self.stripes.has_changed()
     }

@@ -22,7 +22,6 @@ use kestrel_link::time::ms;
 use kestrel_link::wire::message::{Message, Request};
 use kestrel_link::wire::nonce::Nonce;
 use kestrel_link::wire::packet::{Body, MAX_DATAGRAM_BYTES, Route};
-use kestrel_plane::{SetKey, Sets};
 use kestrel_shred::{Header, Shred, SignedHeader, Slot};
 use rustc_hash::FxHashMap;
 
@@ -151,8 +150,8 @@ impl Class {
 /// What the server looks at to answer a request without the store.
 pub struct Servable<'a> {
     pub assembly: &'a Assembly,
-    /// The verified shreds of unfinished sets are served from here.
-    pub sets: &'a Sets,
+    /// If the request is for a set that is still short, those of its verified shreds that the asker lacks.
+    pub lent: Option<Vec<Shred>>,
     pub held: &'a Held,
     pub relay_maps: &'a RelayMaps,
 }
@@ -174,7 +173,7 @@ impl Server {
         &mut self,
         env: &Env,
         out: &mut Outputs,
-        Servable { assembly, sets, held: blocks, relay_maps }: Servable,
+        Servable { assembly, lent, held: blocks, relay_maps }: Servable,
         peer: ValidatorIndex,
         nonce: Nonce,
         request: Request,
@@ -204,15 +203,9 @@ impl Server {
         };
         let (slot, wanted, bytes, extra_reads) = match request {
             Request::Shreds { slot, set, held, count } => {
-                let known = assembly.find(slot, None, set).map(|it| SetKey::of(&it.header));
-                if let Some(own) = known.and_then(|it| sets.verified_shreds(it)) {
-                    let lacking = own.iter().filter(|shred| !held.contains(shred.index()));
-                    let lacking = lacking.take(count.into()).map(|shred| shred.clone().into());
-                    let lacking = Vec::from_iter(lacking);
-                    // A set that this node is fetching again may be whole in its client's store.
-                    if !lacking.is_empty() || !blocks.may_have(slot) {
-                        return self.share(env, out, peer, nonce, lacking).map(|()| None);
-                    }
+                // A set that this node is fetching again may be whole in its client's store.
+                if let Some(lacking) = lent.filter(|it| !it.is_empty() || !blocks.may_have(slot)) {
+                    return self.share(env, out, peer, nonce, lacking).map(|()| None);
                 }
                 let bytes = usize::from(count) * MAX_DATAGRAM_BYTES;
                 (slot, Wanted::Shreds { set, held, count }, bytes, 0)

@@ -80,7 +80,7 @@ impl Budget {
                 .min_by_key(|&nth| rank(&unfinished[nth], by_leader[&unfinished[nth].signer]))
         {
             let Unfinished { slot, signer, bytes, .. } = unfinished.swap_remove(nth);
-            broadcast.ingest.begin_afresh(slot);
+            broadcast.ingest.assembly.begin_afresh(slot);
             by_leader.entry(signer).and_modify(|it| *it -= bytes);
             held -= bytes;
             emptied.push(slot);

@@ -14,13 +14,12 @@ use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::env::Env;
 use kestrel_link::io::outputs::Outputs;
 use kestrel_link::time::{Time, ms};
-use kestrel_link::wire::message::{Message, Request};
 use kestrel_link::wire::packet::{Packet, UnhashedBarePacket};
 use kestrel_link::wire::relay_map::RelayMapId;
 use kestrel_shred::{SetId, Slot};
 use rustc_hash::FxHashMap;
 
-use crate::ingest::unvetted::Unvetted;
+use crate::unvetted::Unvetted;
 
 /// Any sender may use the first this many places. As many again are divided equally among the
 /// members, so that a sender who invents maps or sets cannot shut the others out.
@@ -141,9 +140,13 @@ impl Parked {
         if self.waiting_for_maps().next().is_some() { self.ask_at } else { Time::NEVER }
     }
 
-    /// Asks for the relay maps that packets wait for. Senders are drawn alike however many packets
-    /// each has parked, so that one liar cannot draw all the requests to itself.
-    pub(crate) fn tick(&mut self, env: &Env, out: &mut Outputs) {
+    /// Whom to ask now for which of the relay maps that packets wait for. Senders are drawn alike however many
+    /// packets each has parked, so that one liar cannot draw all the requests to itself.
+    pub(crate) fn draw_requests(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+    ) -> Vec<(ValidatorIndex, (Slot, RelayMapId))> {
         self.ask_at = env.now + ASK_PERIOD;
         let mut by_sender = BTreeMap::<_, Vec<_>>::new();
         for (slot, id, group) in self.waiting_for_maps() {
@@ -152,11 +155,8 @@ impl Parked {
                 maps.extend((maps.last() != Some(&(slot, id))).then_some((slot, id)));
             }
         }
-        for (sender, maps) in out.rng.choose_multiple(by_sender, SENDERS_ASKED) {
-            let (slot, id) = maps[out.rng.usize(..maps.len())];
-            let request = Message::Request(out.nonce(env), Request::RelayMap(slot, id));
-            out.send_message(env, sender, &request);
-        }
+        let senders = out.rng.choose_multiple(by_sender, SENDERS_ASKED).into_iter();
+        senders.map(|(sender, maps)| (sender, maps[out.rng.usize(..maps.len())])).collect()
     }
 
     pub(crate) fn forget_peer(&mut self, peer: ValidatorIndex) {

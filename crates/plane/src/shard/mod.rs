@@ -1,0 +1,228 @@
+//! A shard as one state machine, without sockets, threads or clock.
+//!
+//! | module | what it follows |
+//! | --- | --- |
+//! | [`receive`] | a datagram, until it is known who sent it and whose business it is |
+//! | [`whole`] | a whole shred: letting its set in, relaying it and adding it |
+//! | [`bare`] | a bare shred, and when it is vetted |
+//! | [`rebuild`] | a set that has enough shreds |
+
+mod bare;
+mod rebuild;
+mod receive;
+mod whole;
+
+use std::collections::VecDeque;
+
+use kestrel_link::Link;
+use kestrel_link::cluster::Cluster;
+use kestrel_link::io::outcome::{Accepted, DropReason};
+use kestrel_link::time::Time;
+use kestrel_link::wire::packet::Route;
+use kestrel_shred::VerifiedShred;
+
+use crate::header_checks::HeaderChecks;
+use crate::parked::{Awaited, Parked, Waiting};
+use crate::router::{self, Notice, Router};
+use crate::seam::{Core, Handover, Loan, Order, Pushed, Report, SetKey};
+use crate::sets::Sets;
+use crate::view::View;
+
+type Outcome = Result<Accepted, DropReason>;
+
+/// What the core has made of a packet that it was referred.
+enum Answer {
+    Take(Handover, Route, VerifiedShred),
+    Lend(Loan),
+}
+
+/// Admits, checks, relays and rebuilds the shreds of some sets. All input goes through a [turn](Self::run).
+pub struct Shard {
+    view: View,
+    router: Box<dyn Router>,
+    sets: Sets,
+    parked: Parked,
+    header_checks: HeaderChecks,
+    /// Until when bare shreds are vetted as they arrive.
+    vets_until: Time,
+    pushed: Pushed,
+    /// These four hold what is to be done before the next datagram, the most urgent first. Each turn ends with them empty.
+    purged: Vec<SetKey>,
+    answers: VecDeque<Answer>,
+    /// Packets that were parked or must be vetted.
+    again: VecDeque<Waiting>,
+    handed: VecDeque<Handover>,
+}
+
+impl Shard {
+    pub fn new(cluster: &Cluster, view: View) -> Self {
+        Self {
+            router: router::for_cluster(cluster, &view),
+            view,
+            sets: Sets::default(),
+            parked: Parked::default(),
+            header_checks: HeaderChecks::default(),
+            vets_until: Time(0),
+            pushed: Pushed::default(),
+            purged: Vec::new(),
+            answers: VecDeque::new(),
+            again: VecDeque::new(),
+            handed: VecDeque::new(),
+        }
+    }
+
+    /// One turn: obeys the core's orders, does `work`, and tells the core all that has changed.
+    pub fn run(&mut self, link: &mut Link, core: &mut dyn Core, work: impl FnOnce(&mut Turn)) {
+        let mut turn = Turn { shard: self, link, core };
+        turn.obey_orders();
+        turn.catch_up();
+        work(&mut turn);
+        turn.catch_up();
+        turn.flush();
+    }
+
+    /// When [`Turn::send`] is next needed.
+    pub fn send_at(&self) -> Time {
+        self.router.wake_at()
+    }
+
+    /// When [`Turn::ask_for_maps`] is next needed.
+    pub fn ask_at(&self) -> Time {
+        self.parked.wake_at()
+    }
+
+    fn obey(&mut self, order: Order) {
+        match order {
+            Order::View(view) => {
+                self.router.follow(&view);
+                self.view = view;
+            }
+            Order::MapKnown(slot, id) => self.release(Awaited::RelayMap(slot, id)),
+            Order::Purge(garblers) => self.purged.extend(self.sets.purge(&garblers)),
+            Order::ForgetPeer(peer) => {
+                // Strangers decide how many guests are dropped, and no guest's bare shred is ever kept as vetted.
+                if !peer.is_guest() {
+                    self.sets.purge(&[peer]);
+                }
+                self.router.forget_peer(peer);
+                self.parked.forget_peer(peer);
+            }
+            Order::ForgetWaves(slots) => self.router.forget(&|slot| slots.contains(&slot)),
+            Order::Adopt(header) => self.sets.adopt(header),
+            Order::Reopen { set, only_asked } => self.sets.reopen(set, only_asked),
+            Order::Empty(slot) => self.sets.empty(slot),
+            Order::Forget(slot) => self.sets.forget(slot),
+            Order::Take(packet, route, shred) => {
+                self.answers.push_back(Answer::Take(packet, route, shred))
+            }
+            Order::Lend(loan) => self.answers.push_back(Answer::Lend(loan)),
+            Order::Handle(packet) => self.handed.push_back(packet),
+        }
+    }
+
+    /// Sets free the packets that have waited for `awaited`.
+    fn release(&mut self, awaited: Awaited) {
+        self.again.extend(self.parked.release(awaited));
+    }
+}
+
+/// A shard, with the link by which it sends and the core to which it reports. The time is the link's.
+pub struct Turn<'a> {
+    shard: &'a mut Shard,
+    link: &'a mut Link,
+    core: &'a mut dyn Core,
+}
+
+impl Turn<'_> {
+    /// Sends on the shreds that are queued, as far as the link and the budgets allow.
+    pub fn send(&mut self) {
+        self.shard.router.send(&self.link.env, &mut self.link.out);
+    }
+
+    /// Has the core ask for some of the relay maps that packets wait for.
+    pub fn ask_for_maps(&mut self) {
+        for (peer, (slot, id)) in
+            self.shard.parked.draw_requests(&self.link.env, &mut self.link.out)
+        {
+            self.tell(Report::LacksMap(peer, slot, id));
+        }
+    }
+
+    /// Drops the packets and the waves that have expired. It is due once in each [`SWEEP_PERIOD`](kestrel_link::SWEEP_PERIOD).
+    pub fn sweep(&mut self) {
+        let env = &self.link.env;
+        self.shard.router.forget(&|slot| !env.schedule().live(slot).contains(&env.now));
+        self.shard.parked.sweep(env.now);
+        self.shard.sets.sweep();
+    }
+
+    fn tell(&mut self, report: Report) {
+        self.core.hear(self.link, report);
+        self.obey_orders();
+    }
+
+    fn tell_notice(&mut self, notice: Option<Notice>) {
+        if let Some(notice) = notice {
+            self.tell(Report::Router(notice));
+        }
+    }
+
+    fn obey_orders(&mut self) {
+        while let Some(order) = self.core.poll_order() {
+            self.shard.obey(order);
+        }
+    }
+
+    /// Reports what has been gathered up: the progress of sets, and the pushes.
+    fn flush(&mut self) {
+        while let Some(progress) = self.shard.sets.next_progress() {
+            self.tell(Report::Progress(progress));
+        }
+        if self.shard.pushed.bytes > 0 {
+            let pushed = std::mem::take(&mut self.shard.pushed);
+            self.tell(Report::Pushed(pushed));
+        }
+    }
+
+    /// Does what earlier packets and orders have left to do.
+    ///
+    /// The loop ends, because a packet comes back at most once for each of four reasons: the core has let it in, its set
+    /// can take it now, its relay map has come, or its set has failed and it must be vetted.
+    fn catch_up(&mut self) {
+        loop {
+            self.retry_purged();
+            if let Some(answer) = self.shard.answers.pop_front() {
+                self.take_answer(answer);
+            } else if let Some(waiting) = self.shard.again.pop_front() {
+                self.handle_waiting(waiting);
+            } else if let Some(packet) = self.shard.handed.pop_front() {
+                self.handle_handed(packet);
+            } else {
+                return;
+            }
+        }
+    }
+
+    fn take_answer(&mut self, answer: Answer) {
+        match answer {
+            Answer::Take(came, route, shred) => {
+                let is_new = self.shard.sets.enter(shred.header());
+                let outcome = self.take_whole(&came, route, shred, is_new);
+                self.count(came.is_counted, outcome);
+            }
+            Answer::Lend(loan) => {
+                let shreds = self.shard.sets.verified_shreds(loan.set).map(|own| {
+                    let lacking = own.iter().filter(|shred| !loan.held.contains(shred.index()));
+                    lacking.take(loan.count.into()).map(|shred| shred.clone().into()).collect()
+                });
+                self.tell(Report::Lent(loan, shreds));
+            }
+        }
+    }
+
+    fn count(&mut self, is_counted: bool, outcome: Outcome) {
+        if is_counted {
+            self.link.out.count_outcome(outcome);
+        }
+    }
+}

@@ -1,0 +1,149 @@
+//! The way of an authentic whole shred: let its set in, relay it, and add it to the set.
+
+use kestrel_link::Link;
+use kestrel_link::cluster::epoch::ValidatorIndex;
+use kestrel_link::io::counters::Counter;
+use kestrel_link::io::outcome::{Accepted, DropReason};
+use kestrel_link::io::outputs::IP_UDP_BYTES;
+use kestrel_link::wire::packet::Route;
+use kestrel_shred::{Shred, SignedHeader, VerifiedHeader, VerifiedShred};
+
+use crate::job::{Job, Work};
+use crate::parked::Awaited;
+use crate::partial_set::InsertOutcome;
+use crate::router::UnknownMap;
+use crate::seam::{Handover, Report, SetKey};
+use crate::shard::{Outcome, Turn};
+
+impl Turn<'_> {
+    /// Returns `None` if the shred is the core's business.
+    pub(super) fn handle_whole(
+        &mut self,
+        came: &Handover,
+        route: Route,
+        shred: &Shred,
+    ) -> Option<Outcome> {
+        let header = shred.signed_header();
+        if self.shard.header_checks.is_under_way(header.id()) && self.park_for_set(came, header) {
+            return Some(Ok(Accepted::ShredParked));
+        } else if route == Route::Repair {
+            return None;
+        } else if let Some(known) = self.shard.sets.header_of(shred) {
+            let verified = known.admit(shred.clone()).expect("it was found by its set id");
+            return Some(self.take_whole(came, route, verified, false));
+        }
+        self.may_admit(came.from, header).then(|| {
+            self.tell(Report::Unknown(came.from, shred.clone()));
+            // A packet that has gone with a job is counted when it comes back.
+            let Some(header) = self.check_header(came, route, header)? else {
+                return Ok(Accepted::PassedUp);
+            };
+            let verified = header.admit(shred.clone()).expect("the header is the shred's own");
+            let is_new = self.shard.sets.enter(header);
+            self.take_whole(came, route, verified, is_new)
+        })
+    }
+
+    /// Whether a new set may enter if its signature is good, whatever else the core knows (I2). That is so for what the
+    /// leader of a live slot sends within the rules, if it fits with the sets that are here.
+    fn may_admit(&self, from: ValidatorIndex, header: &SignedHeader) -> bool {
+        let (env, sets, slot) = (&self.link.env, &self.shard.sets, header.slot);
+        let may_begin =
+            || slot >= self.shard.view.fresh_from[slot] && !env.schedule().is_jumped(slot);
+        !from.is_guest()
+            && !self.link.signatures.has_forged(from)
+            && env.schedule().live(slot).contains(&env.now)
+            && slot >= env.first_known_slot
+            && env.signer(slot) == Ok(header.signer)
+            && env.cluster.allows(header, env.cluster.max_block_bytes(slot))
+            && (sets.has_slot(slot) || may_begin())
+            && !sets.has_rival(header)
+    }
+
+    /// Checks the signature of a new set. Returns `None` if that has been handed out, along with the packet.
+    fn check_header(
+        &mut self,
+        came: &Handover,
+        route: Route,
+        header: &SignedHeader,
+    ) -> Result<Option<VerifiedHeader>, DropReason> {
+        let Link { env, out, signatures, .. } = &mut *self.link;
+        let checks = &mut self.shard.header_checks;
+        // By other routes a set's shreds come all together, and parking them costs as much as the check.
+        let may_wait = matches!(route, Route::Tree(_) | Route::Head(_)) && checks.may_begin();
+        // Every check counts towards the load, so that rebuilding is handed out at the same rate by any route.
+        if self.core.takes_job(env.now) && may_wait {
+            let check = checks.begin(env.cluster.id(), *header, came.packet.clone());
+            self.shard.parked.begin_wait(env.now, header.id());
+            self.tell(Report::Job(Job(Work::CheckHeader(check.into()))));
+            return Ok(None);
+        }
+        match checks.verdict_on(header) {
+            Some(verdict) => signatures.check(env, out, came.from, || verdict).map(Some),
+            None => signatures.verify_header(env, out, came.from, header).map(Some),
+        }
+    }
+
+    /// Keeps a member's packet while a job has its set, and returns whether there was room for it.
+    fn park_for_set(&mut self, came: &Handover, header: &SignedHeader) -> bool {
+        !came.from.is_guest() && self.park(Awaited::Set(header.id()), came)
+    }
+
+    /// Keeps a packet until `awaited` comes, and returns whether there was room for it.
+    pub(super) fn park(&mut self, awaited: Awaited, came: &Handover) -> bool {
+        self.shard.parked.park(&self.link.env, awaited, came.from, came.packet.clone())
+    }
+
+    /// Relays and uses a shred of a set that has entered. If the set `is_new`, it has done so with this shred.
+    pub(super) fn take_whole(
+        &mut self,
+        came: &Handover,
+        route: Route,
+        shred: VerifiedShred,
+        is_new: bool,
+    ) -> Outcome {
+        let (from, header) = (came.from, *shred.signed_header());
+        if is_new {
+            self.tell(Report::Seen(route, shred.clone()));
+            self.shard.release(Awaited::Set(header.id()));
+        }
+        self.relay_if_owed(came, route, &shred);
+        let Link { env, out, .. } = &mut *self.link;
+        let for_core = (route == Route::Repair || out.is_following()).then(|| shred.clone().into());
+        let outcome = self.shard.sets.insert_whole(env, out, route, shred);
+        let is_useful = outcome.is_useful();
+        if is_useful {
+            out.note_heard(env, from, env.now);
+        } else if matches!(outcome, InsertOutcome::Rebuilding) {
+            self.park_for_set(came, &header);
+        }
+        if route == Route::Push && is_useful {
+            let pushed = &mut self.shard.pushed;
+            pushed.bytes += came.packet.wire_len() + IP_UDP_BYTES;
+            if pushed.helpers.last() != Some(&from) {
+                pushed.helpers.push(from);
+            }
+        }
+        if let Some(shred) = for_core {
+            self.tell(Report::Received { from, route, shred, is_useful });
+        }
+        self.act_on(outcome).map(|it| if route.is_repair() { Accepted::ShredRepaired } else { it })
+    }
+
+    /// Relays a shred, or parks its packet until its map is known.
+    fn relay_if_owed(&mut self, came: &Handover, route: Route, shred: &VerifiedShred) {
+        let (Link { env, out, .. }, header) = (&mut *self.link, shred.signed_header());
+        if env.signer(header.slot) != Ok(header.signer) {
+            return;
+        } else if route == Route::DIRECT && came.from == env.cluster.leader(header.slot) {
+            return self.shard.sets.note_direct(SetKey::of(header));
+        }
+        match self.shard.router.relay(env, out, (came.from, route), shred) {
+            Ok(notice) => self.tell_notice(notice),
+            Err(UnknownMap(id)) => {
+                out.count(Counter::UnknownMapShreds);
+                self.park(Awaited::RelayMap(header.slot, id), came);
+            }
+        }
+    }
+}

@@ -1,0 +1,156 @@
+//! A shard whose core answers nothing within a turn, as one on another thread would.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use kestrel_link::cluster::epoch::{Validator, ValidatorIndex};
+use kestrel_link::cluster::{Cluster, ValidatorFile};
+use kestrel_link::io::compute::Uncached;
+use kestrel_link::time::Time;
+use kestrel_link::wire::packet::{Body, Route};
+use kestrel_link::{Identity, Link};
+use kestrel_plane::relay::maps::KnownMaps;
+use kestrel_plane::{Core, Order, Referral, Report, SetKey, Shard, View};
+use kestrel_shred::{ClusterId, CodedSet, PerLane, SecretKey, Shredder, Slot};
+
+const GENESIS_MS: u64 = 1_700_000_000_000;
+
+#[derive(Default)]
+struct Queues {
+    reports: Vec<Report>,
+    orders: VecDeque<Order>,
+}
+
+impl Core for Queues {
+    fn hear(&mut self, _: &mut Link, report: Report) {
+        self.reports.push(report);
+    }
+
+    fn poll_order(&mut self) -> Option<Order> {
+        self.orders.pop_front()
+    }
+
+    fn takes_job(&mut self, _: Time) -> bool {
+        false
+    }
+}
+
+/// Node 0 leads, and the shard is node 1's. Slot 0 has just begun.
+struct Rig {
+    links: [Link; 2],
+    shard: Shard,
+    core: Queues,
+    view: View,
+}
+
+fn key(node: u8) -> SecretKey {
+    SecretKey::from_seed([node + 1; 32])
+}
+
+impl Rig {
+    fn new() -> Self {
+        let validator =
+            |n: u8| Validator::new(key(n).public(), 1, ([127, 0, 0, 1 + n], 1000).into());
+        let file =
+            ValidatorFile::new(ClusterId([7; 32]), GENESIS_MS, vec![validator(0), validator(1)]);
+        let file = ValidatorFile { leaders: vec![key(0).public()], ..file };
+        let cluster = Arc::new(Cluster::new(file).unwrap());
+        let links = [0, 1].map(|node| {
+            let now = Time::from_unix_ms(GENESIS_MS + 10);
+            Link::new(
+                cluster.clone(),
+                Identity::with_one_key(key(node), 1),
+                Arc::new(Uncached),
+                now,
+            )
+        });
+        let view = View {
+            maps: KnownMaps::new(Arc::new(Uncached)),
+            seats: Default::default(),
+            banned: Default::default(),
+            fresh_from: Arc::new(PerLane::new(cluster.lanes(), |_| Slot(0))),
+        };
+        Self { links, shard: Shard::new(&cluster, view.clone()), core: Queues::default(), view }
+    }
+
+    /// The first set of a block of slot 0, whose bytes are all `fill`.
+    fn set(&self, fill: u8) -> CodedSet {
+        let cluster = &self.links[0].env.cluster;
+        let rule = cluster.settings().coding;
+        let mut shredder = Shredder::new(cluster.id(), key(0), rule, Slot(0), None);
+        shredder.next_set(&vec![fill; rule.set_bytes()])
+    }
+
+    /// Gives the shard one turn, in which these shreds come in the first lap, and returns its reports.
+    fn send(&mut self, set: &CodedSet, indices: std::ops::Range<u8>) -> Vec<Report> {
+        let [leader, own] = &mut self.links;
+        let datagrams = Vec::from_iter(indices.map(|index| {
+            let body = Body::Shred(Route::LATER_WAVE, set.shred(index).into());
+            leader.authenticator().seal(ValidatorIndex(1), body).to_bytes()
+        }));
+        let datagrams = Vec::from_iter(datagrams.iter().map(Vec::as_slice));
+        self.shard.run(own, &mut self.core, |turn| turn.receive_datagrams(&datagrams));
+        std::mem::take(&mut self.core.reports)
+    }
+}
+
+/// How many shreds the only report, which is of progress, says that the shard holds.
+fn held(reports: &[Report]) -> usize {
+    let [Report::Progress(progress)] = reports else { panic!("{} reports", reports.len()) };
+    progress.holding.unwrap().shreds
+}
+
+#[test]
+fn the_core_hears_of_a_set_and_not_of_its_shreds() {
+    let mut rig = Rig::new();
+    let set = rig.set(1);
+    let reports = rig.send(&set, 0..50);
+    assert!(matches!(reports[..2], [Report::Unknown(..), Report::Seen(..)]));
+    assert_eq!(held(&reports[2..]), 50);
+    assert_eq!(held(&rig.send(&set, 50..100)), 100);
+
+    let reports = rig.send(&set, 100..128);
+    let [Report::Progress(_), Report::Rebuilt { coded, .. }] = &reports[..] else { panic!() };
+    assert_eq!(coded.set().data(), set.set().data());
+}
+
+#[test]
+fn a_second_version_enters_only_when_the_core_lets_it() {
+    let mut rig = Rig::new();
+    let (first, second) = (rig.set(1), rig.set(2));
+    rig.send(&first, 0..10);
+    let Ok([Report::Referred(Referral::Other, came)]) = <[_; 1]>::try_from(rig.send(&second, 0..1))
+    else {
+        panic!("the shard has settled a conflict by itself")
+    };
+
+    rig.core.orders.push_back(Order::Take(came, Route::LATER_WAVE, second.shred(0)));
+    let reports = rig.send(&second, 1..5);
+    assert!(matches!(reports[0], Report::Seen(..)));
+    assert_eq!(held(&reports[1..]), 5);
+    assert_eq!(held(&rig.send(&first, 10..11)), 11);
+}
+
+#[test]
+fn only_the_core_lets_in_the_first_set_of_a_place_that_may_be_stored() {
+    let mut rig = Rig::new();
+    let fresh_from = Arc::new(PerLane::new(rig.links[1].env.lanes(), |_| Slot(1)));
+    rig.core.orders.push_back(Order::View(View { fresh_from, ..rig.view.clone() }));
+    assert!(matches!(rig.send(&rig.set(1), 0..1)[..], [Report::Referred(Referral::Other, _)]));
+}
+
+#[test]
+fn an_order_that_changes_a_set_is_followed_by_its_progress() {
+    let mut rig = Rig::new();
+    let set = rig.set(1);
+    rig.send(&set, 0..50);
+    rig.core.orders.push_back(Order::Empty(Slot(0)));
+    assert_eq!(held(&rig.send(&set, 0..0)), 0);
+
+    rig.send(&set, 0..128);
+    let key = SetKey::of(set.header());
+    rig.core.orders.push_back(Order::Reopen { set: key, only_asked: true });
+    assert_eq!(held(&rig.send(&set, 0..128)), 0);
+    rig.core.orders.push_back(Order::Reopen { set: key, only_asked: false });
+    assert_eq!(held(&rig.send(&set, 0..7)), 7);
+}
