@@ -10,12 +10,7 @@ use crate::report::{ControlRate, Costs, MeanAndMax};
 
 pub(crate) fn measure(run: &Run) -> Costs {
     let block_bytes = block_bytes(run);
-
-    // A live node is one that no fault ever touched. If faults touched every node, every node
-    // counts.
-    let any_untouched = run.nodes.iter().any(|history| history.touches.is_empty());
-    let live_nodes = run.nodes.iter().filter(|it| it.touches.is_empty() || !any_untouched);
-    let live_nodes = Vec::from_iter(live_nodes.map(|history| &history.counters));
+    let live_nodes = live_nodes(run);
     let (mut all, mut live) = (Counters::default(), Counters::default());
     run.nodes.iter().for_each(|history| all += &history.counters);
     live_nodes.iter().for_each(|counters| live += counters);
@@ -37,6 +32,13 @@ pub(crate) fn measure(run: &Run) -> Costs {
         max_rss_mb: real.then_some(all.max_rss_bytes as f64 / 1e6),
         uninjected_drops: real.then_some(all.uninjected_drops),
     }
+}
+
+/// The counters of the nodes that no fault ever touched. If faults touched every node, every node counts.
+pub(crate) fn live_nodes<'a>(run: &'a Run) -> Vec<&'a Counters> {
+    let any_untouched = run.nodes.iter().any(|history| history.touches.is_empty());
+    let live_nodes = run.nodes.iter().filter(|it| it.touches.is_empty() || !any_untouched);
+    live_nodes.map(|history| &history.counters).collect()
 }
 
 /// The control packets a second of the `nodes`, whose counters add up to `sum`.

@@ -51,6 +51,7 @@ pub(crate) struct SlotEvents {
     pub opened: Option<Micros>,
     pub missing: Option<Micros>,
     pub invalid: Option<Micros>,
+    pub began_signing: Option<Micros>,
     pub sent: Option<Micros>,
     pub cheated: Option<Micros>,
     pub proved_equivocation: Option<Micros>,
@@ -122,6 +123,9 @@ impl History<'_> {
                 RecordEvent::Missing { slot } => &mut self.slots.entry(slot).or_default().missing,
                 RecordEvent::OpenSlot { slot } => &mut self.slots.entry(slot).or_default().opened,
                 RecordEvent::Invalid { slot } => &mut self.slots.entry(slot).or_default().invalid,
+                RecordEvent::Signed { slot } => {
+                    &mut self.slots.entry(slot).or_default().began_signing
+                }
                 RecordEvent::Sent { slot } => &mut self.slots.entry(slot).or_default().sent,
                 RecordEvent::Cheated { slot } => &mut self.slots.entry(slot).or_default().cheated,
                 RecordEvent::Equivocation { slot, .. } => {
@@ -205,6 +209,7 @@ impl History<'_> {
             opened: None,
             missing: None,
             invalid: None,
+            began_signing: None,
             sent: None,
             cheated: None,
             proved_equivocation: None,

@@ -7,6 +7,7 @@
 mod answers;
 mod completeness;
 mod costs;
+mod delivery;
 mod durability;
 mod equivocation;
 mod findings;
@@ -83,6 +84,8 @@ pub fn check(record: &Record) -> Report {
         ),
         next_leader_direct_ms: percentiles(next_leaders().map(|pair| Some(pair.direct))),
         within_1s_share: within_1s as f64 / pairs().count().max(1) as f64,
+        delivery: delivery::whole_run(&run, &blocks),
+        windows: delivery::windows(&run, &blocks),
         worst_block_on_time: per_block.iter().map(|b| b.on_time).reduce(f64::min).unwrap_or(0.0),
         worst_block_within_1s_of_last_byte: (per_block.iter())
             .map(|block| block.within_1s_of_last_byte)

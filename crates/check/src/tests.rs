@@ -1,5 +1,6 @@
 //! Each test damages an ideal record in one way, and expects exactly the right promises to break.
 
+mod delivery;
 mod lanes;
 mod network;
 

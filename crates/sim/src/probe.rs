@@ -6,6 +6,7 @@
 use kestrel_protocol::{Protocol, Time};
 use kestrel_scenario::record::RecordEvent;
 use kestrel_scenario::time::Micros;
+use kestrel_shred::PerLane;
 use kestrel_testkit::ModelStore;
 
 use crate::context::Shared;
@@ -21,8 +22,11 @@ pub(crate) fn ask(
 ) -> Vec<RecordEvent> {
     let (ready, current) = (protocol.readiness(clock).is_ok(), protocol.currency(clock).is_ok());
     let mut answers = Vec::new();
-    for lane in shared.script.lanes().iter() {
-        let (root, chain) = (shared.script.root_at(now, lane), &shared.chains[lane]);
+    let script = shared.consensus.script();
+    let mut chains = PerLane::new(script.lanes(), |_| Vec::new());
+    script.chain.iter().for_each(|&block| chains[block.slot].push(block));
+    for lane in script.lanes().iter() {
+        let (root, chain) = (script.root_at(now, lane), &chains[lane]);
         let rooted = &chain[..chain.partition_point(|&block| Some(block) <= root)];
         let mut lacking = rooted.iter().copied().filter(|&block| !store.holds(block));
         answers.push(RecordEvent::Status { ready, current, lane, tip: protocol.tip_of(lane) });

@@ -4,6 +4,7 @@
 //! it. `docs/scenarios.md` defines every figure. A figure is `None`, and `null` in JSON, if there
 //! was nothing to measure, or if a percentile falls on a pair that never completed.
 
+mod delivery;
 mod group;
 mod summary;
 mod waits;
@@ -16,6 +17,7 @@ use kestrel_scenario::record::Mode;
 use kestrel_shred::{Lane, Slot};
 use serde::Serialize;
 
+pub use self::delivery::{Delivery, WindowReport};
 pub use self::group::Group;
 
 /// What a run showed. Its `Display` is the summary for the terminal.
@@ -63,6 +65,12 @@ pub struct Report {
     pub next_leader_beyond_ms: Percentiles,
     /// The share of all pairs that were complete within 1 s of the last byte, with repair or without.
     pub within_1s_share: f64,
+    /// How much was offered and signed, and came in time.
+    #[serde(flatten)]
+    pub delivery: Delivery,
+    /// The figures of each of the scenario's windows.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub windows: Vec<WindowReport>,
     /// The share of pairs that were on time, for the block where that share is lowest.
     pub worst_block_on_time: f64,
     /// Like `worst_block_on_time`, but timed from the last byte, so that a slow leader shows.

@@ -165,6 +165,12 @@ impl Report {
                 None => writeln!(f)?,
             }
         }
+        if self.delivery.refused_blocks + self.delivery.shortened_blocks > 0 {
+            writeln!(f, "bytes         {}", self.delivery)?;
+        }
+        for window in &self.windows {
+            writeln!(f, "window        {}: {}", window.name, window.delivery)?;
+        }
         // While nothing is overloaded, all leaders are told the same.
         if let Some(told) = self.capacity_bytes_per_second.filter(|it| it.min < it.max) {
             let [min, p50, max] = [told.min, told.p50, told.max].map(|bytes| bytes as f64 / 1e6);
@@ -235,6 +241,6 @@ fn range(values: impl Iterator<Item = f64> + Clone, decimals: usize) -> Option<S
 
 /// Formats a share as a percentage. It rounds down, so that only a share of exactly 1 reads as
 /// 100%.
-fn percent(share: f64) -> String {
+pub(super) fn percent(share: f64) -> String {
     format!("{}%", (share * 10_000.0 + 1e-9).floor() / 100.0)
 }

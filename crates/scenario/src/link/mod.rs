@@ -36,7 +36,10 @@ pub struct Network {
     usual_loss: LossAfter,
     /// For each node, the times at which it is crashed, paused or cut off.
     dead_spans: Vec<Box<[Span]>>,
+    /// The `reroute` faults, and the delay that each adds to every path.
+    detours: Vec<(Span, Micros)>,
     slots_span: Span,
+    window_spans: Vec<Span>,
 }
 
 /// What every packet needs to know of a node. It is small, so that all nodes fit a core's first cache.
@@ -60,7 +63,7 @@ struct LinkFault {
 }
 
 /// The delay and loss that faults add to the path from one node to another.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug)]
 struct PathPenalty {
     delay: Micros,
     loss: f64,
@@ -87,7 +90,20 @@ impl Network {
             city: script.world.nodes[node].city as u16,
             has_faults: script.faults_of(node).next().is_some(),
         };
+        let detours = script.faults.iter().filter_map(|fault| match fault.kind {
+            FaultKind::Reroute { delay_ms } if fault.external_margin.is_none() => {
+                Some((fault.span, time::from_ms(delay_ms)))
+            }
+            _ => None,
+        });
         Arc::new(Self {
+            detours: detours.collect(),
+            window_spans: script
+                .scenario
+                .windows
+                .iter()
+                .map(|it| script.span_of_window(it))
+                .collect(),
             ends: (0..script.world.nodes.len()).map(end_of).collect(),
             dead_spans: (0..script.world.nodes.len()).map(dead_spans_of).collect(),
             link_faults: (0..script.world.nodes.len()).map(link_faults_of).collect(),
@@ -128,7 +144,8 @@ impl Network {
         if self.script.world.is_dead_pair(from, to) && !self.script.scenario.network.external {
             return None;
         }
-        let mut penalty = PathPenalty::default();
+        let detours = self.detours.iter().filter(|(span, _)| span.contains(now));
+        let mut penalty = PathPenalty { delay: detours.map(|(_, delay)| delay).sum(), loss: 0.0 };
         for (end, other) in [(from, to), (to, from)] {
             for link_fault in self.link_faults(end, now) {
                 match link_fault.kind {
@@ -227,8 +244,9 @@ impl Link {
     /// The link of `node`.
     pub fn new(network: Arc<Network>, node: usize) -> Self {
         let rng = rng::stream(network.script.scenario.seed, "link", node as u64);
-        let longest_wait = time::from_ms(network.script.scenario.network.queue_ms);
-        let (egress, ingress) = (Queue::new(longest_wait), Queue::new(longest_wait));
+        let scenario::Network { queue_ms, policed, .. } = network.script.scenario.network;
+        let [egress, ingress] = [(); 2].map(|()| Queue::new(time::from_ms(queue_ms), policed));
+        let control_by_window = vec![0; network.window_spans.len()];
         Self {
             jitter: time::from_ms(network.script.scenario.network.jitter_ms),
             network,
@@ -238,7 +256,7 @@ impl Link {
             lost_last: false,
             egress,
             ingress,
-            counters: Counters::default(),
+            counters: Counters { control_by_window, ..Counters::default() },
             control: ControlTally::default(),
         }
     }
@@ -278,6 +296,9 @@ impl Link {
         if self.network.slots_span.contains(now) {
             self.counters.control_packets += 1;
             self.control.count(body);
+            let windows =
+                self.network.window_spans.iter().zip(&mut self.counters.control_by_window);
+            windows.for_each(|(span, count)| *count += u64::from(span.contains(now)));
         }
     }
 
@@ -291,14 +312,14 @@ impl Link {
     /// What this link has sent and lost. `bytes_addressed` is left at 0, because only the runner
     /// sees what all the links send to one node.
     pub fn counters(&self) -> Counters {
-        Counters { control_by_kind: self.control.by_name(), ..self.counters }
+        Counters { control_by_kind: self.control.by_name(), ..self.counters.clone() }
     }
 
     /// The same for a caller that keeps the `counters`, and brings them up to date very often.
     pub fn update(&mut self, counters: &mut Counters) {
         let mut control_by_kind = std::mem::take(&mut counters.control_by_kind);
         self.control.move_to(&mut control_by_kind);
-        *counters = Counters { control_by_kind, ..self.counters };
+        *counters = Counters { control_by_kind, ..self.counters.clone() };
     }
 
     /// When the datagram arrives, before jitter, or `None` if it is dropped or lost.

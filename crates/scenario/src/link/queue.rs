@@ -1,4 +1,4 @@
-//! The drop-tail queue in front of one direction of a link.
+//! The drop-tail queue in front of one direction of a link, or the policer in its place.
 
 use crate::time::Micros;
 
@@ -33,11 +33,13 @@ pub(super) struct Queue {
     empty_at: i64,
     /// A packet that would wait longer than this is dropped.
     pub longest_wait: Micros,
+    /// If this is set, no packet really waits. That makes a token bucket, as deep as the queue is long.
+    is_policer: bool,
 }
 
 impl Queue {
-    pub fn new(longest_wait: Micros) -> Self {
-        Self { empty_at: i64::MIN, longest_wait }
+    pub fn new(longest_wait: Micros, is_policer: bool) -> Self {
+        Self { empty_at: i64::MIN, longest_wait, is_policer }
     }
 
     /// Returns when a datagram that is queued at `now` has crossed the link, or `None` if the queue is
@@ -51,6 +53,6 @@ impl Queue {
             return None;
         }
         self.empty_at = start + i64::from(capacity.nanos_for(len));
-        Some(self.empty_at.div_euclid(NANOS_IN_A_MICRO))
+        Some(if self.is_policer { now } else { self.empty_at.div_euclid(NANOS_IN_A_MICRO) })
     }
 }

@@ -175,3 +175,24 @@ fn a_bunch_of_arrivals_waits_only_if_the_link_could_not_have_brought_it_meanwhil
     let waits = Vec::from_iter((0..300).map(|_| link.receive(SECOND, 1222).unwrap() - SECOND));
     assert_eq!((waits[0], waits[199], waits[200], waits[299]), (0, 0, 10, MILLI));
 }
+
+#[test]
+fn a_policer_passes_a_burst_without_delay_and_then_only_its_rate() {
+    // With its headers, each packet takes 1 ms.
+    let link = &mut links("link_mbit = 8\nqueue_ms = 50\npoliced = true")[0];
+    let sent = Vec::from_iter((0..200).flat_map(|_| link.send(0, 1, 972)).map(|it| it.at));
+    assert_eq!(sent, [10 * MILLI; 51]);
+    let mut received = |at| Vec::from_iter((0..200).filter_map(|_| link.receive(at, 972)));
+    assert_eq!((received(0), received(20 * MILLI)), (vec![0; 51], vec![20 * MILLI; 20]));
+}
+
+#[test]
+fn a_change_of_routes_lengthens_every_path_for_its_time() {
+    let links = &mut links(
+        "[[fault]]\nkind = 'reroute'\ndelay_ms = 75\nfrom_slot = 0.2\nuntil_slot = 0.6\n\
+         [[fault]]\nkind = 'slow'\npick = 'nodes:3'\ndelay_ms = 5",
+    );
+    for (ms, to, path_ms) in [(199, 1, 10), (200, 1, 85), (599, 3, 90), (600, 2, 10)] {
+        assert_eq!(arrival(links, ms * MILLI, 0, to), Some((ms + path_ms) * MILLI));
+    }
+}

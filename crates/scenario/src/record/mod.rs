@@ -82,6 +82,8 @@ pub enum RecordEvent {
     Publish { slot: Slot, parent: Option<BlockRef>, len: u64 },
     /// Call: as it was asked to publish, the node was also asked how much the network carries.
     Capacity { bytes_per_second: u64 },
+    /// The node signed the first set of its block. This is recorded only for clients that are not scripted.
+    Signed { slot: Slot },
     /// The publish call failed.
     PublishFailed { slot: Slot, error: String },
     /// Call: the node is told the root. This is recorded when the call is made, not when it
@@ -203,6 +205,9 @@ pub struct Counters {
     pub control_packets: u64,
     /// The same packets, by the name of their kind.
     pub control_by_kind: BTreeMap<String, u64>,
+    /// Those of them that were sent during each of the scenario's windows.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub control_by_window: Vec<u64>,
     /// Packets that were exposed to the links' random loss.
     pub link_packets: u64,
     /// How many of those packets were lost. Packets dropped by a cut, a partition or a full queue
@@ -224,6 +229,11 @@ impl std::ops::AddAssign<&Self> for Counters {
         self.control_packets += other.control_packets;
         for (kind, count) in &other.control_by_kind {
             *self.control_by_kind.entry(kind.clone()).or_default() += count;
+        }
+        let windows = self.control_by_window.len().max(other.control_by_window.len());
+        self.control_by_window.resize(windows, 0);
+        for (sum, count) in self.control_by_window.iter_mut().zip(&other.control_by_window) {
+            *sum += count;
         }
         self.link_packets += other.link_packets;
         self.link_losses += other.link_losses;

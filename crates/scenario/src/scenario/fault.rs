@@ -85,6 +85,11 @@ pub enum FaultKind {
         /// Replaces the network's `loss_burst`, if it is given.
         loss_burst: Option<f64>,
     },
+    /// Every path grows longer. No node is picked.
+    Reroute {
+        /// The delay that is added to each one-way time.
+        delay_ms: f64,
+    },
     /// The nodes' wall clocks are wrong, and step back to the right time when the fault ends.
     Clock {
         /// How far ahead the clocks are; behind, if it is negative.
@@ -294,6 +299,7 @@ impl FaultKind {
             Self::Partition { .. } => "partition",
             Self::Slow { .. } => "slow",
             Self::Weather { .. } => "weather",
+            Self::Reroute { .. } => "reroute",
             Self::Clock { .. } => "clock",
             Self::DiskFull {} => "disk-full",
             Self::Withhold { .. } => "withhold",
@@ -337,7 +343,7 @@ impl FaultKind {
 
     /// Whether the fault takes a `pick`. The other kinds act on leaders, or on the whole network.
     pub fn picks_nodes(self) -> bool {
-        !self.acts_on_leaders() && !matches!(self, Self::Weather { .. })
+        !self.acts_on_leaders() && !matches!(self, Self::Weather { .. } | Self::Reroute { .. })
     }
 
     /// Whether the fault is a leader's cheat, and `pick` limits it to the slots that sybils lead.
@@ -441,6 +447,7 @@ impl Fault {
                 within("loss", loss.unwrap_or(0.0), 0.0..=1.0)?;
                 within("loss_burst", loss_burst.unwrap_or(1.0), 1.0..=1e6)
             }
+            FaultKind::Reroute { delay_ms } => within("delay_ms", delay_ms, 0.0..=60_000.0),
             FaultKind::Clock { step_ms } => within("step_ms", step_ms, -MAX_STEP_MS..=MAX_STEP_MS),
             FaultKind::Replay { pps } | FaultKind::Leech { pps } | FaultKind::Flood { pps, .. } => {
                 within("pps", pps, 1..=10_000_000)

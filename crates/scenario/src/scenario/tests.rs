@@ -28,6 +28,12 @@ const BUSY: &str = r#"
     [[fault]]
     kind = "equivocate"
     how = "tail"
+    [[load]]
+    times = 2
+    from_slot = 3
+    [[window]]
+    name = "early"
+    until_slot = 3
 "#;
 
 #[test]
@@ -90,6 +96,20 @@ fn an_error_names_the_key_or_value_at_fault() {
         ("[[fault]]\nfrom_slot = 3\nuntil_slot = 2", "`until_slot`"),
         ("[[fault]]\npick = \"region:mars\"", "`mars`"),
         ("[[fault]]\nmargin_ms = 5", "`margin_ms`"),
+        ("[[fault]]\nkind = 'reroute'", "`delay_ms`"),
+        ("[[fault]]\nkind = 'reroute'\ndelay_ms = -1", "`delay_ms`"),
+        ("[[fault]]\nkind = 'reroute'\ndelay_ms = 1\ncount = 3", "`count`"),
+        ("validators.cpu_share = 0", "`validators.cpu_share`"),
+        ("load = [{ from_slot = 1 }]", "`times`"),
+        ("load = [{ times = -1 }]", "load 1: `times`"),
+        ("load = [{ times = 2, from_slot = 25 }]", "`from_slot`"),
+        ("load = [{ times = 2, lanes = [1] }]", "`lanes`"),
+        ("load = [{ times = 8 }, { times = 8, from_slot = 3 }]", "`blocks.size`"),
+        ("blocks.max = '1MB'\nload = [{ times = 2 }]", "`blocks.max`"),
+        ("window = [{ name = 'a', until_slot = 26 }]", "window `a`: `until_slot`"),
+        ("window = [{ name = 'a', lanes = [] }]", "`lanes`"),
+        ("window = [{ name = 'a' }, { name = 'a' }]", "`name`"),
+        ("blocks.client = 'heeding'\nfault = [{ kind = 'fork' }]", "`blocks.client"),
     ] {
         let error = Scenario::parse(text).unwrap_err().to_string();
         assert!(error.contains(named), "{text}: {error}");
@@ -123,7 +143,7 @@ fn paths_are_relative_to_the_scenario_file() {
 fn every_scenario_that_the_project_ships_loads_under_its_own_name() {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios");
     for path in folder.read_dir().unwrap().map(|entry| entry.unwrap().path()) {
-        if path.ends_with("three-sites.csv") {
+        if path.ends_with("three-sites.csv") || path.is_dir() {
             continue;
         }
         let scenario = Scenario::load(&path).unwrap();
@@ -132,13 +152,17 @@ fn every_scenario_that_the_project_ships_loads_under_its_own_name() {
             "home-links",
             "jams-together",
             "no-centre",
+            "policed",
             "real-lanes",
             "restart-at-the-limit",
+            "small-committee",
             "small-third",
             "zones-after-a-storm",
         ];
         let stake = if has_equal_stakes.contains(&scenario.name.as_str()) {
             Stake::Equal
+        } else if scenario.name == "one-city" {
+            Stake::Zipf(0.7)
         } else {
             Stake::Mainnet
         };

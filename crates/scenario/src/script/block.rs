@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::{ANSWER_TIME, LATE_VERSION, Script};
 use crate::digest::Digest;
 use crate::rng;
-use crate::scenario::{EquivocationStyle, FaultKind, Feed, Jam};
+use crate::scenario::{EquivocationStyle, FaultKind, Feed, Jam, Window};
 use crate::time::{MILLI, Micros, Span};
 
 /// A streamed block is handed over in pieces of this size.
@@ -158,6 +158,13 @@ impl Script {
         Span::new(span_at(0).from, span_at(self.scenario.slots - 1).until)
     }
 
+    /// From the start of a window's first slot to the end of its last.
+    pub fn span_of_window(&self, window: &Window) -> Span {
+        let span_at = |height| self.span_of(self.scenario.place_of(height, Lane(0)));
+        let last = window.until_slot.unwrap_or(self.scenario.slots) - 1;
+        Span::new(span_at(window.from_slot).from, span_at(last).until)
+    }
+
     /// When the block's last byte is due to the leader.
     pub fn last_byte_at(&self, slot: &ScriptedSlot) -> Micros {
         match self.scenario.blocks.feed {
@@ -223,7 +230,8 @@ impl Script {
             Some(_) => MARK_BYTES,
             None => 0,
         };
-        least.max(self.scenario.lanes.scale(drawn, self.lane_of(slot)) as usize)
+        let height = self.scenario.height_of(slot);
+        least.max(self.scenario.scaled(drawn, height, self.lane_of(slot)) as usize)
     }
 
     /// Whether every shred of a short version could be lost or go to faulty nodes, given that each

@@ -67,7 +67,7 @@ impl Script {
             && self.span_of(slot.slot).from <= starting.until + ahead
     }
 
-    /// The share of its usual speed at which the injected `slow` faults let the packet thread of
+    /// The share of its usual speed at which the scenario and its injected `slow` faults let the packet thread of
     /// `node` run at time `at`.
     pub fn cpu_share(&self, node: usize, at: Micros) -> f64 {
         let shares = self.faults_of(node).filter_map(|(_, fault)| match fault.kind {
@@ -78,7 +78,7 @@ impl Script {
             }
             _ => None,
         });
-        shares.fold(1.0, f64::min)
+        shares.fold(1.0, f64::min) * self.scenario.validators.cpu_share.unwrap_or(1.0)
     }
 
     /// The longest that a packet may take to or from `node` during `span`, before jitter and queues.

@@ -4,7 +4,8 @@
 //! Every host computes the same [`Script`] without coordination, and then has each of its nodes
 //! follow its [agenda](Script::agenda). Nothing in a script reacts to the run. If a leader that the
 //! script relies on fails to publish, the run still ends by its [deadline](Script::deadline), and
-//! the checker reports the nodes that lack a rooted block.
+//! the checker reports the nodes that lack a rooted block. Clients that do react have their script rewritten
+//! as it is [`Played`].
 //!
 //! As in the protocol, a [`Slot`] here holds a block's *place*, which is [one lane of a slot](Lanes). Only the
 //! bounds of epochs and the signing floor are whole slots.
@@ -14,6 +15,7 @@ mod block;
 mod consensus;
 mod epochs;
 mod faults;
+mod played;
 #[cfg(test)]
 mod tests;
 mod validators;
@@ -27,6 +29,7 @@ pub use self::agenda::Cue;
 pub use self::block::{Cheat, ScriptedSlot, Version};
 pub use self::epochs::ScriptedEpoch;
 pub use self::faults::ScriptedFault;
+pub use self::played::{Deed, Played};
 pub use self::validators::{offline_address, offline_node};
 pub use self::weather::Weather;
 use crate::rng;

@@ -491,3 +491,43 @@ fn lanes_that_cannot_be_run_are_refused_by_name() {
         assert!(error.contains(named), "{error}");
     }
 }
+
+#[test]
+fn loads_scale_the_blocks_of_their_slots_and_lanes_and_multiply_where_they_overlap() {
+    let script = script(
+        "lanes.count = 2
+        load = [{ times = 3, from_slot = 1, until_slot = 3 }, { times = 2000, from_slot = 2, until_slot = 4, lanes = [1] }]",
+    );
+    let kilobytes = Vec::from_iter(script.slots[..10].iter().map(|it| it.len / 1_000));
+    assert_eq!(kilobytes, [2, 2, 6, 6, 6, 12_000, 2, 4_000, 2, 2]);
+    assert_eq!(script.scenario.max_block_len(), 12_000_000);
+}
+
+#[test]
+fn a_slow_fault_slows_a_node_further_than_all_nodes_are_slowed() {
+    let script = script(
+        "validators.cpu_share = 0.5\nfault = [{ kind = 'slow', pick = 'nodes:1', cpu_share = 0.5 }]",
+    );
+    assert_eq!([0, 1].map(|node| script.cpu_share(node, 0)), [0.5, 0.25]);
+}
+
+#[test]
+fn a_played_chain_skips_refused_blocks_and_those_that_are_signed_too_late() {
+    let planned = std::sync::Arc::new(script("blocks.client = 'heeding'"));
+    let mut played = Played::new(planned.clone());
+    let offer = |played: &mut Played, slot: usize| {
+        let block = played.script().block_to_offer(&planned.slots[slot], 2_500);
+        played.note(Deed::Offered(block));
+    };
+    for (slot, signed) in [(0, &[0][..]), (1, &[]), (2, &[]), (3, &[3, 2]), (4, &[])] {
+        offer(&mut played, slot);
+        signed.iter().for_each(|&it| played.note(Deed::Signed(Slot(it))));
+    }
+    played.advance_to(time::NEVER);
+    played.note(Deed::Signed(Slot(4)));
+    let script = played.script();
+    assert_eq!(chain_slots(script), [0, 3]);
+    assert_eq!((script.slots[3].parent, script.slots[3].len), (Some(script.chain[0]), 1_000));
+    let moves = [(planned.roots[0].0, script.chain[0]), (planned.roots[3].0, script.chain[1])];
+    assert_eq!(script.roots, moves);
+}

@@ -50,6 +50,7 @@ pub fn draw(seed: u64) -> Scenario {
         protocol: protocol(rng),
         epochs: Vec::new(),
         faults: (0..rng.usize(1..=6)).map(|_| fault(rng, slots, count)).collect(),
+        ..Scenario::default()
     };
     upheavals::add(&mut scenario);
     scenario
@@ -115,6 +116,7 @@ fn blocks(rng: &mut Rng) -> Blocks {
         size,
         feed: one_of(rng, &[Feed::Stream, Feed::Burst]),
         finalize_after: one_of(rng, &[0, 1, 4, 4, 8]),
+        ..Blocks::default()
     }
 }
 

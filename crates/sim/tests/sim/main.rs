@@ -8,6 +8,7 @@ mod fast_paths;
 mod followers;
 mod lanes;
 mod late_blocks;
+mod loads;
 mod overload;
 mod overloaded_lanes;
 mod partners;

@@ -60,6 +60,9 @@ pub fn launch(script: Arc<Script>, options: &Options) -> Result<Cluster, Cluster
     if script.scenario.followers.is_some() {
         return Err(ClusterError::Followers);
     }
+    if !script.scenario.blocks.client.is_scripted() {
+        return Err(ClusterError::ReactingClient);
+    }
     let Some(share) = &options.share else { return launch_alone(&script, options) };
     let addresses = Addresses::resolve(&share.hosts)?;
     let mut cluster = Cluster::prepare(&script, options, &addresses, share.genesis_unix_ms)?;

@@ -85,6 +85,11 @@ pub enum ClusterError {
     /// The launcher cannot shape the links of followers.
     #[error("the scenario has a `[followers]` table, which only `kestrel sim` can run")]
     Followers,
+    /// The launchers of a run share nothing but the script.
+    #[error(
+        "the scenario has a `blocks.client` that reacts to its node, which only `kestrel sim` can run"
+    )]
+    ReactingClient,
     /// The record could not be written.
     #[error(transparent)]
     Record(#[from] RecordError),

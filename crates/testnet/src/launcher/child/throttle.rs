@@ -1,4 +1,4 @@
-//! Slowing a real node's packet thread, for the `cpu_share` of a `slow` fault.
+//! Slowing a real node's packet thread, for a scenario's `cpu_share`.
 //!
 //! The thread sleeps in proportion to the processor time that it has used. That needs no privileges,
 //! and the thread falls behind its socket just as it would on a slow or crowded machine.
