@@ -284,6 +284,38 @@ fn a_scenario_with_epochs_is_refused_before_anything_starts() {
 }
 
 #[test]
+fn a_client_that_reacts_is_refused_before_anything_starts() {
+    let bench = Bench::new("");
+    let output = bench.cluster("--set blocks.client=heeding").output().unwrap();
+    assert_eq!(output.status.code(), Some(2));
+    assert!(text(&output).contains("`blocks.client`"), "{}", text(&output));
+    assert!(!bench.path("data").exists());
+}
+
+#[test]
+fn a_run_that_has_collapsed_ends_soon_after_its_deadline() {
+    // To ask the last node for each of these blocks would take minutes. The deadline is at 6 s.
+    let collapse = "
+        slots = 150
+        slot_ms = 20
+        settle_s = 1
+        validators = { count = 4, stake = 'equal' }
+        lanes = { count = 3, slots_per_leader = 0 }
+        blocks = { size = '20kB', feed = 'burst' }
+        network.latency = '1ms'
+        fault = [{ kind = 'slow', pick = 'nodes:3', cpu_share = 0.001, link_mbit = 1 }]";
+    let bench = Bench::new("");
+    fs::write(bench.path("scenario.toml"), collapse).unwrap();
+    let report = bench.report(bench.cluster(""));
+    assert_ne!(report["not_caught_up"], 0);
+    let record = fs::read_dir(bench.path("events")).unwrap().next().unwrap().unwrap().path();
+    let record = fs::read_to_string(record).unwrap();
+    let end: Value = serde_json::from_str(record.lines().last().unwrap()).unwrap();
+    assert!(end["at"].as_i64().unwrap() < 40_000_000, "{end}");
+    assert!(bench.is_clean());
+}
+
+#[test]
 fn three_hosts_make_one_run_and_one_of_them_rejoins_it() {
     let power_cut = "settle_s = 15\n[[fault]]\npick = 'hosts:2'\nfrom_slot = 6\nuntil_slot = 9\n\
                      external = true\nmargin_ms = 2000";

@@ -11,6 +11,7 @@ use kestrel_scenario::time::{MILLI, Micros};
 use tokio::net::UdpSocket;
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 use super::addresses::{Addresses, binding};
@@ -141,6 +142,7 @@ impl Cluster {
             clock,
             record_sender,
             readers: readers.handle().clone(),
+            is_given_up: watch::Sender::new(false),
         };
         let run = Arc::new(run);
         let earlier = || earlier.iter().flat_map(|record| &record.parts).flat_map(|p| &p.entries);

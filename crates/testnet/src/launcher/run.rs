@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use kestrel_scenario::record::{Entry, RecordEvent};
 use kestrel_scenario::script::Script;
+use tokio::sync::watch;
 
 use super::clock::Clock;
 use super::record_writer::RecordSender;
@@ -19,6 +20,8 @@ pub(super) struct Run {
     pub record_sender: RecordSender,
     /// The threads that read blocks back.
     pub readers: tokio::runtime::Handle,
+    /// Set once the run has failed for a node that is still behind, and the last reads have had their time.
+    pub is_given_up: watch::Sender<bool>,
 }
 
 impl Run {

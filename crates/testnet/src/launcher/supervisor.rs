@@ -23,6 +23,10 @@ use super::node_process::{NodeProcess, ProcessEvent};
 use super::run::Run;
 use super::steps::{Step, crashes, steps};
 
+/// How long after the deadline the last reads may go on, if a node is still behind by then. Nodes that
+/// have collapsed may take seconds for each of thousands of reads, and the run has failed in any case.
+const READING_AFTER_FAILURE: Micros = 10 * SECOND;
+
 pub(super) struct NodeSupervisor {
     run: Arc<Run>,
     node: usize,
@@ -77,9 +81,9 @@ impl NodeSupervisor {
         }
         self.idle(self.run.clock.sleep_until(script.earliest_end())).await;
         let must_catch_up = script.must_catch_up(self.node);
+        let tips = script.cut_at(NEVER);
+        let has_all = |seen: &SeenEvents| tips.iter().flatten().all(|&it| seen.has_rooted(it));
         if must_catch_up && self.process.is_some() {
-            let tips = script.cut_at(NEVER);
-            let has_all = |seen: &SeenEvents| tips.iter().flatten().all(|&it| seen.has_rooted(it));
             let (clock, mut seen_events) = (self.run.clock, self.seen_events.subscribe());
             let caught_up = async {
                 tokio::select! {
@@ -89,6 +93,23 @@ impl NodeSupervisor {
             };
             self.idle(caught_up).await;
         }
+        let (run, seen_events) = (self.run.clone(), self.seen_events.clone());
+        let given_up = async {
+            run.clock.sleep_until(script.deadline() + READING_AFTER_FAILURE).await;
+            if must_catch_up && !has_all(&seen_events.borrow()) {
+                run.is_given_up.send_replace(true);
+            }
+            _ = run.is_given_up.subscribe().wait_for(|&it| it).await;
+        };
+        // The checker reports whatever is left unread.
+        tokio::select! {
+            inspected = self.inspect(must_catch_up) => inspected,
+            () = given_up => Ok(()),
+        }
+    }
+
+    /// Reads the node's blocks for the last time, and verifies the signatures that it has stored.
+    async fn inspect(&mut self, must_catch_up: bool) -> io::Result<()> {
         self.read_last(must_catch_up).await;
         let data = self.run.layout.data(self.node);
         // If the folder cannot be read, the checker finds that the record lacks this entry.
