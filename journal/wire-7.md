@@ -116,7 +116,7 @@ Messages keep their types and bodies, and the type byte becomes the frame's. The
 | 31 | `Wanted` | up to 8 of `block id ‖ LEB128 n ‖ n needs`, for recent blocks that a child names and of whose slots the sender holds another version |
 | 38 | `Seats` | `u64 epoch digest ‖ u64 stripes` of which the sender takes spare seats, for 60 s. It goes with an `Alive` |
 | 41 | `PathEcho` | `nonce ‖ u64 id ‖ u16` size of the probe's datagram. It is short, since each direction is tested by its sender |
-| 50 | `Vote` | `nonce ‖ u64 sender's process ‖` the sealed `u32 topic ‖` up to 16,384 bytes |
+| 50 | `Vote` | `nonce ‖ u64 sender's process ‖` the sealed `u32 topic ‖ u8` 1 if it went to all and otherwise 0 `‖` up to 16,384 bytes |
 
 **Receipts.** A `Receipt` rides on a datagram that leaves anyway, at most once in 100 ms for each peer. `echo` is the `time` of the latest paired datagram from that peer, and `held` the microseconds since it came,
 which give a round trip without a probe. `share` is the percentage of the peer's recent numbers that the sender has handled, or 255. `grant` is the kB of blocks a second that the sender can take,
