@@ -94,7 +94,7 @@ Each node tells its peers its **largest** size. That is the least of what its in
 - **W7.** A path's size is 1,232 until the peer has told its largest. It is then the least of both ends' largest and 1,452, which holds any whole shred.
 - **W8.** A greater size, up to both ends' largest, is used only once the peer has answered both of two `PathProbe`s of that size that left as one batch. It must do so again each minute.
 - **W9.** A size is tested in that way at once if the peer's `Receipt`s show that over half of the datagrams are lost. It is given up for the next lower of 1,452 and 1,232 if eight such tests in a row have
-  no answer, while the short probes between them have. If lone probes of the size pass and batches do not, the node keeps the size and stops batching.
+  no answer, while the short probes between them have. If lone probes of the size pass and batches do not, the node keeps the size and stops batching, as it does today.
 - **W10.** A whole shred that does not fit goes as a `Payload` and a `Path`. The `Path` goes twice, in different datagrams.
 - **W11.** No datagram holds more than `max(1, spare / 2)` shreds of one set, where `spare` is how many more than `k` the wave or push sends that receiver in all.
 
@@ -110,8 +110,8 @@ Messages keep their types and bodies, and the type byte becomes the frame's. The
 | 2 | `Alive` | `nonce ‖ u64 challenge ‖ u64 process ‖ u64 features ‖ u8 width`, and then any report. A `Receipt` goes with it |
 | 14 | `Shown` 3 | `u64 3 ‖ u64 first place ‖` for each place `LEB128 distance from the one before ‖ u32 fingerprint` |
 | 14 | `Shown` 4 | `u64 4 ‖` up to 64 `u64` places, of which it asks for a `Shown` 0 |
-| 15 | `Receipt` | `u32 echo ‖ u32 held ‖ u8 share ‖ u32 grant ‖ u8 cause ‖ u16 largest` |
 | 16 | `Part` | `u32 id ‖ u16 length ‖ u8 r ‖ u8 index ‖` a payload. `length` is at most 17,408, and `id` rises with each split message |
+| 17 | `Receipt` | `u32 echo ‖ u32 held ‖ u8 share ‖ u32 grant ‖ u8 cause ‖ u16 largest` |
 | 30 | `Status` | as before, but the needs of an unfinished slot follow `u16 number ‖` the first 4 bytes of the id of the highest set that the sender has seen |
 | 31 | `Wanted` | up to 8 of `block id ‖ LEB128 n ‖ n needs`, for recent blocks that a child names and of whose slots the sender holds another version |
 | 38 | `Seats` | `u64 epoch digest ‖ u64 stripes` of which the sender takes spare seats, for 60 s. It goes with an `Alive` |
