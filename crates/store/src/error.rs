@@ -107,6 +107,20 @@ pub enum Error {
     /// The block, or one of its sets, is not in the store.
     #[error("block {0} is not held")]
     NotHeld(BlockRef),
+    /// The block is forgotten, if the store ever held it.
+    #[error("block {block} is forgotten: its chain now begins at block {start}")]
+    Forgotten {
+        /// The block that was asked for.
+        block: BlockRef,
+        /// The first rooted block of its lane.
+        start: BlockRef,
+    },
+    /// A folder either keeps its history in an archive, or forgets it.
+    #[error(
+        "a data folder cannot both forget blocks and have an archive, which keeps every block: remove \
+         the archive from the config if nothing has moved there, or else use a new data folder"
+    )]
+    ForgettingWithArchive,
     /// A part of the block has moved to the archive, which this reader does not call.
     #[error("block {0} has moved to the archive")]
     Archived(BlockRef),

@@ -10,7 +10,7 @@
 //! what the records say, so that a start and a lookup are quick. `docs/storage.md` specifies the format.
 //!
 //! A set is *loose* until a completed block *claims* it. In the source, each module imports only those
-//! before it: `io`, `format`, `state`, `read`, `check`, `write` and `recovery`.
+//! before it: `io`, `format`, `state`, `read`, `check`, `write` with `forget`, and `recovery`.
 //!
 //! ```
 //! use kestrel_protocol::{BlockInfo, Write};
@@ -41,6 +41,7 @@
 mod archive;
 mod check;
 mod error;
+mod forget;
 mod format;
 mod io;
 mod read;

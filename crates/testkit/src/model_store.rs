@@ -34,6 +34,8 @@ pub struct ModelStore {
     /// The sets that were written and have not been claimed since, by slot.
     loose: BTreeMap<Slot, Vec<SetId>>,
     rooted: PerLane<BTreeSet<BlockRef>>,
+    /// By lane, the slot before which the history is forgotten; or empty.
+    kept_from: Vec<Slot>,
     /// Every proof.
     pub proofs: BTreeMap<(Slot, PublicKey), EquivocationProof>,
     witnesses: BTreeMap<(Slot, SetId), Witness>,
@@ -74,6 +76,8 @@ impl ModelStore {
                 | Write::Instructions(_)
         );
         match write {
+            _ if write.kept_slot().is_some_and(|slot| self.has_forgotten(slot)) => {}
+            Write::Forget(before) => self.forget(before),
             Write::Drop(entries) => self.drop_all(&entries)?,
             Write::Discard(slot) => self.discard(slot),
             Write::NoteLeader(slot, note) => {
@@ -92,7 +96,8 @@ impl ModelStore {
             Write::Trial(_) => {}
             Write::Set(set) | Write::BulkSet(set) | Write::FinalSet(set) => self.put(set),
             Write::Block(info, sets, end) => self.claim(info, sets, end)?,
-            Write::Root(path) | Write::Start(path) => {
+            Write::Root(mut path) | Write::Start(mut path) => {
+                path.retain(|block| !self.has_forgotten(block.slot));
                 require(path.iter().all(|&block| self.holds(block)))?;
                 self.notes.append(&mut self.unsaved_notes);
                 path.into_iter().for_each(|block| self.make_rooted(block));
@@ -120,6 +125,27 @@ impl ModelStore {
             }
         }
         Ok(())
+    }
+
+    fn forget(&mut self, before: Slot) {
+        let cut = self.cut().into_iter().map(|root| root.map_or(Slot(0), |it| it.slot.min(before)));
+        let old = self.kept_from.iter().copied().chain(std::iter::repeat(Slot(0)));
+        let kept_from = Vec::from_iter(cut.zip(old).map(|(new, old)| new.max(old)));
+        if kept_from.iter().all(|&slot| slot == Slot(0)) {
+            return;
+        }
+        let is_kept = |slot: Slot| slot >= kept_from[slot.0 as usize % kept_from.len()];
+        for (block, (info, _)) in self.blocks.extract_if(.., |it, _| !is_kept(it.slot)) {
+            if self.rooted[block.slot].remove(&block) {
+                self.unsaved_notes.remove(&block.slot);
+                self.notes.insert(block.slot, info.signer);
+            }
+        }
+        self.notes.retain(|&slot, _| is_kept(slot) || self.proofs.keys().any(|it| it.0 == slot));
+        self.sets.retain(|_, set| is_kept(set.header().slot));
+        self.witnesses.retain(|&(slot, _), _| is_kept(slot));
+        self.unsynced.retain(|&((slot, _), _)| is_kept(slot));
+        self.kept_from = kept_from;
     }
 
     fn put(&mut self, set: Set) {
@@ -244,6 +270,11 @@ impl ModelStore {
         chain
     }
 
+    /// Whether the blocks of this slot are forgotten.
+    pub fn has_forgotten(&self, slot: Slot) -> bool {
+        self.kept_from.get(usize::from(self.lanes().lane_of(slot).0)).is_some_and(|&it| slot < it)
+    }
+
     /// Whether the block is on the rooted chain.
     pub fn is_rooted(&self, block: BlockRef) -> bool {
         self.rooted[block.slot].contains(&block)
@@ -303,6 +334,7 @@ impl ModelStore {
             dropped: self.dropped_since(Slot(0)),
             led: self.led.clone(),
             instructions: self.instructions.clone(),
+            kept_from: self.kept_from.clone(),
             epochs: self.epochs.clone(),
             lost_epochs: self.lost_epochs.clone(),
             epochs_kept_from: self.epochs_kept_from,
@@ -402,6 +434,10 @@ impl StoreReader for ModelStore {
 
     fn last_witnessed(&mut self, until: Slot) -> Option<Slot> {
         self.witnesses.range(..=(until, SetId([u8::MAX; 32]))).next_back().map(|(key, _)| key.0)
+    }
+
+    fn starts(&mut self) -> Vec<BlockInfo> {
+        self.lanes().iter().filter_map(|lane| self.start(lane)).collect()
     }
 
     fn proof_against(&mut self, slot: Slot, signer: PublicKey) -> Option<EquivocationProof> {

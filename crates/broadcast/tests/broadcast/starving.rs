@@ -288,6 +288,10 @@ fn asking_for_a_relay_map_again_and_again_gets_few_answers() {
 struct CountingDisk<'a>(&'a mut Disk, BTreeSet<Slot>);
 
 impl StoreReader for CountingDisk<'_> {
+    fn starts(&mut self) -> Vec<kestrel_protocol::BlockInfo> {
+        self.0.starts()
+    }
+
     fn set(&mut self, slot: Slot, id: SetId) -> Option<Set> {
         self.1.insert(slot);
         self.0.set(slot, id)

@@ -137,11 +137,24 @@ pub enum Write {
     /// Forget the validator sets that begin before this slot, whether they are held or lost. If the
     /// write fails, they may be forgotten all the same.
     ForgetEpochs(Slot),
+    /// Forget each lane's blocks and witnesses of the slots before this one and before its root. Its chain then begins
+    /// with the next rooted block. Their notes may go too, but a slot with a proof keeps its leader as a note. From then
+    /// on, a write that would [keep](Self::kept_slot) or root anything of those slots succeeds and changes nothing.
+    Forget(Slot),
     /// Change nothing, but fail unless the disk takes writes and has room for this many more bytes.
     Trial(usize),
 }
 
 impl Write {
+    /// The slot of the set, block or witness that this write keeps.
+    pub fn kept_slot(&self) -> Option<Slot> {
+        match self {
+            Self::Block(BlockInfo { block, .. }, ..) | Self::Extend(block) => Some(block.slot),
+            Self::Witness(witness) | Self::BulkWitness(witness) => Some(witness.header().slot),
+            _ => self.set().map(|set| set.header().slot),
+        }
+    }
+
     /// The set that this write keeps, whichever of the three kinds it is.
     pub fn set(&self) -> Option<&Set> {
         match self {
@@ -193,6 +206,8 @@ pub struct Recovered {
     /// The latest value given to [`Write::Instructions`]. If damage may have taken the latest, it
     /// has no signing floor and no signer.
     pub instructions: Instructions,
+    /// By lane, the slot before which [`Write::Forget`] has taken effect. It is empty if that has in no lane.
+    pub kept_from: Vec<Slot>,
     /// The validator sets given to [`Write::Epoch`] and not forgotten, in order.
     pub epochs: Vec<EpochSpec>,
     /// The highest slot given to [`Write::ForgetEpochs`]. If damage has taken it, this is 0.
@@ -246,6 +261,9 @@ pub trait StoreReader {
 
     /// The latest slot up to `until` that has a witness.
     fn last_witnessed(&mut self, until: Slot) -> Option<Slot>;
+
+    /// The first block of each rooted chain, unless its parent is genesis.
+    fn starts(&mut self) -> Vec<BlockInfo>;
 
     /// The proof that this key signed two versions of this slot.
     fn proof_against(&mut self, slot: Slot, signer: PublicKey) -> Option<EquivocationProof>;

@@ -208,7 +208,7 @@ impl Ledger {
             }
             // Whatever a failed discard leaves behind is removed when the store is next opened.
             (Write::Discard(_), _) => {}
-            (Write::Trial(_), _) => {}
+            (Write::Trial(_) | Write::Forget(_), _) => {}
         }
     }
 

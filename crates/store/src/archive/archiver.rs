@@ -130,6 +130,9 @@ impl Archiver {
 
     /// The leftovers that are to be looked at, and the oldest segments that the limit has no room for.
     fn due(&self, kept: &BTreeMap<u32, Instant>, now: Instant) -> Result<Vec<u32>> {
+        if !self.reader.kept_from().is_empty() {
+            return Err(Error::ForgettingWithArchive);
+        }
         let (shared, mut local_bytes) = (&self.reader.shared, self.local_bytes()?);
         let (before, recent) = (self.moved_before(), self.first_recent_segment());
         let movable = before..shared.head.lock().checkpointed.max(before);

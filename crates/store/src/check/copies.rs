@@ -82,7 +82,8 @@ impl Round {
     pub fn new(shared: &Shared, mends: bool) -> Self {
         let last = shared.head.lock().synced.segment;
         let state = shared.state.lock();
-        let names = (state.archived.before..=last).map(Name::Segment);
+        let names = (state.archived.before..=last).filter(|&it| state.is_local(it));
+        let names = names.map(Name::Segment);
         let names = names.chain(state.index.runs.iter().map(|run| run.name()));
         let names = names.chain([Name::Checkpoint, Name::Head, Name::Identity]);
         Self { left: names.map(|name| (name, 0)).collect(), mends }
@@ -171,11 +172,11 @@ fn keeps(shared: &Shared, epoch: &StoredEpoch) -> bool {
     shared.state.lock().epochs.get(&epoch.first_slot).is_some_and(|kept| kept.pages == epoch.pages)
 }
 
-/// A segment may have moved to the archive since the round began, and a run may have been merged.
+/// A segment may have moved to the archive or been forgotten since the round began, and a run may have been merged.
 pub fn is_in_use(shared: &Shared, name: Name) -> bool {
     let state = shared.state.lock();
     match name {
-        Name::Segment(number) => number >= state.archived.before,
+        Name::Segment(number) => state.is_local(number),
         Name::Run(_) => state.index.runs.iter().any(|run| run.name() == name),
         _ => true,
     }

@@ -50,13 +50,13 @@ impl Reader {
     /// leader where `leaders` knows it.
     ///
     /// A reader [with its archive](Self::with_archive) also checks each object against the digest in its name.
-    /// What a running node moves, prunes or mends meanwhile is no flaw.
+    /// What a running node moves, prunes, forgets or mends meanwhile is no flaw.
     pub fn verify(&self, leaders: Leaders<'_>) -> VerifyReport {
         let (mut report, mut suspects) = (VerifyReport::default(), Vec::new());
         let files = self.verify_files(&mut report.flaws);
         let objects = self.verify_objects(&mut report.flaws);
         let mut verify = |block| suspects.extend(self.verify_block(block, leaders, &mut report));
-        let broken = self.verify_chain(&mut verify);
+        let broken = self.without_forgotten(self.verify_chain(&mut verify));
         self.forks().into_iter().for_each(verify);
         let blocks = self.confirm(suspects, leaders, &mut report);
         report.flaws.extend(broken);
@@ -136,6 +136,19 @@ impl Reader {
         flaws
     }
 
+    /// Leaves out the gaps that a running node has made meanwhile, by forgetting.
+    fn without_forgotten(&self, mut flaws: Vec<Flaw>) -> Vec<Flaw> {
+        if let Some(Ok(latest)) = flaws.first().map(|_| self.renewed()) {
+            let is_after_gap = |block: BlockRef| {
+                let lane = self.lanes().lane_of(block.slot);
+                !latest.kept_from().is_empty()
+                    && latest.start(lane).is_some_and(|start| block <= start.block)
+            };
+            flaws.retain(|flaw| !matches!(flaw, Flaw::BrokenChain(it) if is_after_gap(*it)));
+        }
+        flaws
+    }
+
     /// Counts a block, unless it seems to have a flaw.
     fn verify_block(
         &self,
@@ -156,8 +169,8 @@ impl Reader {
         match check() {
             Ok(()) => report.count(info),
             Err(Flaw::Unreadable(Error::Archived(_))) => report.archived += 1,
-            // It has been pruned meanwhile.
-            Err(Flaw::Unreadable(Error::NotHeld(_))) => {}
+            // It has gone meanwhile.
+            Err(Flaw::Unreadable(Error::NotHeld(_) | Error::Forgotten { .. })) => {}
             Err(flaw) => return Some((info, flaw)),
         }
         None

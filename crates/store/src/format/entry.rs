@@ -1,4 +1,4 @@
-//! An entry of the index: something that is kept for ever, and is looked up by its slot.
+//! An entry of the index: something that outlives its segment, and is looked up by its slot.
 
 use std::ops::RangeInclusive;
 

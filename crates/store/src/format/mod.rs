@@ -6,6 +6,7 @@ pub mod entry;
 pub mod epoch;
 pub mod fold;
 pub mod folder;
+pub mod forgotten;
 pub mod frame;
 pub mod head;
 pub mod identity;

@@ -12,6 +12,7 @@ use kestrel_shred::{BlockId, BlockRef, Lanes, PublicKey, Set, SetId, SignedHeade
 use crate::format::codec::{Codec, fields, via};
 use crate::format::entry::{Entry, Key, Table};
 use crate::format::epoch::StoredEpoch;
+use crate::format::forgotten::Forgotten;
 use crate::format::frame::Shape;
 use crate::format::page::checksum;
 use crate::format::segment::{Extent, Position, Tag};
@@ -85,9 +86,26 @@ records! {
     /// An epoch of this frame has a validator that books. A release without bookings refuses the folder for this
     /// record, where it would take the epoch's pages for damaged ones.
     21 Bookings,
+    /// Blocks are forgotten, or their segments are gone.
+    22 Forgotten(forgotten: Forgotten),
 }
 
 impl Record {
+    /// The block that the record is about.
+    pub fn block(&self) -> Option<BlockRef> {
+        match self {
+            Self::Block(it) | Self::Mended(it) => Some(it.info.block),
+            Self::Torn(it) | Self::Root(it) | Self::Extend(it) | Self::Start(it) => Some(*it),
+            Self::Dropped(_, what) => what.block(),
+            Self::Fork(it) => Some(it.link.info.block),
+            _ => None,
+        }
+    }
+
+    pub fn forgotten(&self) -> Option<&Forgotten> {
+        if let Self::Forgotten(forgotten) = self { Some(forgotten) } else { None }
+    }
+
     pub fn epoch(&self) -> Option<&StoredEpoch> {
         if let Self::Epoch(epoch) = self { Some(epoch) } else { None }
     }
@@ -127,6 +145,11 @@ pub struct Manifest {
 via!(Manifest, Vec<StoredSet>, |it| it.sets.clone(), Manifest::new);
 
 impl Manifest {
+    /// The segments that have its sets. One may come more than once.
+    pub fn segments(&self) -> impl Iterator<Item = u32> {
+        self.sets.chunk_by(|a, b| a.at.segment == b.at.segment).map(|sets| sets[0].at.segment)
+    }
+
     /// `None` unless the sets are a whole block.
     pub fn new(mut sets: Vec<StoredSet>) -> Option<Self> {
         // The cache of manifests counts only the sets that there are.

@@ -24,7 +24,7 @@ impl Reader {
     /// A block's sets, read one at a time. If a part of the block has moved to the archive, or moves
     /// while it is being read, the error is [`Error::Archived`].
     pub fn block_sets(&self, block: BlockRef) -> Result<BlockSets> {
-        let link = self.link(block)?.ok_or(Error::NotHeld(block))?;
+        let link = self.link(block)?.ok_or_else(|| self.absence(block))?;
         Ok(BlockSets { reader: self.clone(), manifest: self.manifest(link)?, next: 0 })
     }
 
@@ -141,7 +141,7 @@ impl Reader {
             Err(error) => return Err(error),
         }
         Err(if self.link(block)?.is_none() {
-            Error::NotHeld(block)
+            self.absence(block)
         } else if self.is_out_of_reach(at) {
             Error::Archived(block)
         } else if !self.reports_damage {

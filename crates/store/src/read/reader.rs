@@ -125,9 +125,30 @@ impl Reader {
         self.shared.state.lock().ends.values().map(|ends| ends.root).collect()
     }
 
-    /// The first block of a lane's rooted chain, if the node joined late and lacks that block's parent.
+    /// The first block of a lane's rooted chain, if the node joined late or has forgotten that block's parent.
     pub fn start(&self, lane: Lane) -> Option<BlockInfo> {
         self.shared.state.lock().ends[lane].start
+    }
+
+    /// The slot before which each lane's blocks are forgotten. It is empty if the folder has never forgotten any.
+    pub fn kept_from(&self) -> Vec<Slot> {
+        self.shared.state.lock().forgotten.slots()
+    }
+
+    /// Why a block that the store lacks cannot be read.
+    pub(crate) fn absence(&self, block: BlockRef) -> Error {
+        let state = self.shared.state.lock();
+        let ends = state.ends[block.slot];
+        match ends.start.filter(|_| state.forgotten.has_slot(block.slot)) {
+            Some(start) if ends.starts_after(block.slot) => {
+                Error::Forgotten { block, start: start.block }
+            }
+            _ => Error::NotHeld(block),
+        }
+    }
+
+    pub(crate) fn has_forgotten(&self, slot: Slot) -> bool {
+        self.shared.state.lock().forgotten.has_slot(slot)
     }
 
     /// The completed blocks that are not on the rooted chain, by slot.
@@ -153,7 +174,17 @@ impl Reader {
     }
 
     pub(crate) fn links_from(&self, first: Slot, limit: usize) -> Result<Vec<Link>> {
-        self.lane_links(self.lanes().lane_of(first), first, *ALL_SLOTS.end(), Want::First(limit))
+        self.lane_links_from(self.lanes().lane_of(first), first, limit)
+    }
+
+    /// The same for a slot that may be of another lane.
+    pub(crate) fn lane_links_from(
+        &self,
+        lane: Lane,
+        first: Slot,
+        limit: usize,
+    ) -> Result<Vec<Link>> {
+        self.lane_links(lane, first, *ALL_SLOTS.end(), Want::First(limit))
     }
 
     /// The last `limit` rooted blocks up to `last` that are in its lane.
@@ -184,11 +215,30 @@ impl Reader {
     }
 
     fn lane_links(&self, lane: Lane, first: Slot, last: Slot, want: Want) -> Result<Vec<Link>> {
-        // The index of a folder that is not locked may have grown since the chain's ends were read.
-        let ends = self.shared.state.lock().ends[lane];
-        let Some(root) = ends.root else { return Ok(Vec::new()) };
-        let (first, last) =
-            (ends.start.map_or(first, |it| first.max(it.block.slot)), last.min(root.slot));
+        loop {
+            // The index of a folder that is not locked may have grown since the chain's ends were read.
+            let ends = self.shared.state.lock().ends[lane];
+            let Some(root) = ends.root else { return Ok(Vec::new()) };
+            let first = ends.start.map_or(first, |it| first.max(it.block.slot));
+            let links = self.indexed_links(lane, first, last.min(root.slot), want)?;
+            // The index may have lost any part of what has been forgotten meanwhile.
+            let state = self.shared.state.lock();
+            if links.first().is_none_or(|it| !state.forgotten.has_slot(it.info.block.slot))
+                || state.ends[lane].start == ends.start
+            {
+                return Ok(links);
+            }
+        }
+    }
+
+    /// What the index has of a lane's chain, which may include forgotten blocks.
+    pub(crate) fn indexed_links(
+        &self,
+        lane: Lane,
+        first: Slot,
+        last: Slot,
+        want: Want,
+    ) -> Result<Vec<Link>> {
         let (first, last) = Table::Chain.keys(first..=last).into_inner();
         let entries = self.shared.entries(first.in_lane(lane)..=last.in_lane(lane), want)?;
         let links = entries.iter().map(Link::from_entry).collect::<Option<_>>();
@@ -320,7 +370,7 @@ impl Reader {
         drop(state);
         Ok(Recovered {
             roots: self.cut().into_iter().flatten().collect(),
-            starts: lanes.iter().filter_map(|lane| self.start(lane)).collect(),
+            starts: self.starts(),
             recently_rooted: latest.iter().map(|link| link.info).collect(),
             blocks: self.forks(),
             proofs: self.proofs(),
@@ -328,6 +378,7 @@ impl Reader {
             dropped: self.dropped_since(Slot(0)),
             led,
             instructions,
+            kept_from: self.kept_from(),
             epochs: self.epochs(),
             epochs_kept_from: self.epochs_kept_from(),
             ..Recovered::default()
@@ -359,12 +410,24 @@ impl StoreReader for Reader {
 
     fn witnesses(&mut self, slot: Slot) -> Vec<Witness> {
         let entries = self.shared.entries(Table::Evidence.keys(slot..=slot), Want::ALL);
-        entries.iter().flatten().filter_map(|(_, bytes)| Witness::from_bytes(bytes).ok()).collect()
+        let kept = entries.iter().flatten().filter(|_| !self.has_forgotten(slot));
+        kept.filter_map(|(_, bytes)| Witness::from_bytes(bytes).ok()).collect()
     }
 
-    fn last_witnessed(&mut self, until: Slot) -> Option<Slot> {
-        let entries = self.shared.entries(Table::Evidence.keys(Slot(0)..=until), Want::Last(1));
-        Some(entries.ok()?.pop()?.0.slot)
+    fn last_witnessed(&mut self, mut until: Slot) -> Option<Slot> {
+        let first = self.kept_from().into_iter().min().unwrap_or_default();
+        loop {
+            let entries = self.shared.entries(Table::Evidence.keys(first..=until), Want::Last(1));
+            let slot = entries.ok()?.pop()?.0.slot;
+            if !self.has_forgotten(slot) {
+                return Some(slot);
+            }
+            until = Slot(slot.0.checked_sub(1)?);
+        }
+    }
+
+    fn starts(&mut self) -> Vec<BlockInfo> {
+        self.lanes().iter().filter_map(|lane| self.start(lane)).collect()
     }
 
     fn proof_against(&mut self, slot: Slot, signer: PublicKey) -> Option<EquivocationProof> {

@@ -105,8 +105,8 @@ impl Replayed {
 /// Fails unless the folder has every file that the state counts on, up to segment `last`.
 fn check_files(folder: &Folder, state: &State, last: u32) -> Result<()> {
     let (segments, runs) = (folder.numbers::<u32>(SEGMENTS)?, folder.numbers::<u64>(INDEX)?);
-    let lost_segment =
-        (state.archived.before..=last).find(|it| segments.binary_search(it).is_err());
+    let mut needed = state.forgotten.segments_left(last + 1).filter(|&it| state.is_local(it));
+    let lost_segment = needed.find(|it| segments.binary_search(it).is_err());
     let lost_run = state.index.runs.iter().find(|run| runs.binary_search(&run.number).is_err());
     let lost = lost_segment.map(Name::Segment).or(lost_run.map(|run| run.name()));
     lost.map_or(Ok(()), |lost| Err(folder.needs_recovery(lost)))

@@ -12,6 +12,7 @@ use kestrel_shred::{BlockRef, Lane, Slot};
 use crate::error::Result;
 use crate::format::entry::{Entry, Table};
 use crate::format::epoch::StoredEpoch;
+use crate::format::forgotten::{Forgotten, KeptFrom};
 use crate::format::record::{Ends, Fork, Link, Record};
 use crate::format::segment::{Extent, Position};
 use crate::read::reader::Reader;
@@ -66,6 +67,7 @@ impl Merger {
                 return Ok(());
             }
             Record::Start(block) => return self.start(block),
+            Record::Forgotten(forgotten) => return self.forget(forgotten),
             record => record,
         };
         let state = &mut *shared.state.lock();
@@ -199,6 +201,32 @@ impl Merger {
                 false
             }
         }
+    }
+
+    /// A chain that does not reach its first kept block begins there. That block reads as damaged until its record comes.
+    fn forget(&mut self, forgotten: Forgotten) -> Result<()> {
+        let (shared, mut has_begun) = (self.reader.shared.clone(), false);
+        let mut state = shared.state.lock();
+        for &KeptFrom { slot, first } in forgotten.lanes.iter().flatten() {
+            let block = first.block;
+            if slot > state.forgotten.kept_from(block.slot)
+                && state.ends[block.slot].root.is_none_or(|root| root.slot < block.slot)
+            {
+                let link = Link { info: first, frame: Position::first_of(0) };
+                let fork = Fork { link, extents: vec![], sets: vec![] };
+                let stand_in = (!state.forks.contains_key(&block)).then_some(Record::Fork(fork));
+                state.ends[block.slot] = Ends::default();
+                let records = stand_in.into_iter().chain([Record::Start(block)]);
+                records.for_each(|record| state.apply(Position::default(), record));
+                has_begun = true;
+            }
+        }
+        state.apply(Position::default(), Record::Forgotten(forgotten));
+        drop(state);
+        if has_begun {
+            self.join_chains();
+        }
+        Ok(())
     }
 
     /// A node whose first blocks were lost may have begun its chain again. If those have come back, they are forks

@@ -273,16 +273,20 @@ impl Rebuild {
         let plan = &mut replay.plan;
         let (state, segments) = (&self.reader.shared.state, plan.base.segment..plan.end);
         let (mut old, known_losses) = (plan.old.take(), state.lock().lost.clone());
-        (0..segments.start).try_for_each(|number| replay.check_covered(number))?;
+        let forgotten = plan.forgotten.clone();
+        forgotten.segments_left(segments.start).try_for_each(|it| replay.check_covered(it))?;
         let mut allowed = 0;
         for (done, number) in segments.clone().enumerate() {
             progress(done, segments.len());
-            replay.replay(number)?;
+            let is_left = !forgotten.has_segment(number);
+            if is_left {
+                replay.replay(number)?;
+            }
             if let Some((checkpoint, _)) = old.take_if(|(it, _)| it.segment == number + 1) {
                 replay.add_checkpoint(checkpoint)?;
             }
-            allowed += RECORDS_PER_SEGMENT;
-            if replay.checkpoint_records() <= allowed {
+            allowed += if is_left { RECORDS_PER_SEGMENT } else { 0 };
+            if is_left && replay.checkpoint_records() <= allowed {
                 allowed = 0;
                 self.checkpoint(number + 1, replay.parted_roots(), &replay.plan.salvage.files)?;
             }
@@ -316,6 +320,7 @@ impl Rebuild {
     fn finish(&self, end: u32, parted_roots: &BTreeSet<BlockRef>) -> Result<()> {
         let Shared { folder, state, .. } = &*self.reader.shared;
         let (files, unmoved) = (folder.numbers(SEGMENTS)?, state.lock().archived.before..end);
+        let unmoved = unmoved.filter(|&it| state.lock().is_local(it));
         for number in unmoved.filter(|it| files.binary_search(it).is_err()) {
             seal(folder, Cursor::first_of(number), [Record::Lost(number)])?;
         }

@@ -60,6 +60,7 @@ impl<'a> Replay<'a> {
         replay.note_move(archived);
         let mut parted = replay.plan.base.records.iter().filter(|it| is_root(it));
         parted.try_for_each(|root| replay.merger.add(root.clone()))?;
+        replay.merger.add(Record::Forgotten(replay.plan.forgotten.clone()))?;
         Ok(replay)
     }
 
@@ -334,6 +335,7 @@ impl<'a> Replay<'a> {
             || state.lost.contains(&frame.segment)
             || state.forks.contains_key(&info.block);
         drop(state);
+        let was_here = was_here && !self.reader.has_forgotten(info.block.slot);
         Ok(was_here && !self.reader.is_rooted(info.block)?)
     }
 
@@ -342,6 +344,7 @@ impl<'a> Replay<'a> {
         let (number, before) = (key.slot.0 as u32, self.reader.shared.state.lock().archived.before);
         match key.table {
             Table::Segments => number < before && !self.has_file(number),
+            Table::Evidence => !self.reader.has_forgotten(key.slot),
             table => table != Table::Accused,
         }
     }

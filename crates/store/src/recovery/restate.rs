@@ -59,8 +59,8 @@ pub fn restate(
 
 /// The records of all that is not in the index.
 pub fn beside_index(state: &State) -> Vec<Record> {
-    let mut records =
-        Vec::from_iter(state.ends.values().filter_map(|it| it.root.map(Record::Root)));
+    let mut records = Vec::from_iter(state.forgotten_record());
+    records.extend(state.ends.values().filter_map(|it| it.root.map(Record::Root)));
     records.extend([
         Record::Led(state.led.clone()),
         Record::Instructions(state.instructions.clone()),
@@ -80,7 +80,7 @@ pub fn beside_index(state: &State) -> Vec<Record> {
     records
 }
 
-/// Gives `work` each entry of a table and a lane, in order.
+/// Gives `work` each entry of a table and a lane, in order, but for forgotten blocks and witnesses.
 pub fn for_each_entry(
     shared: &Shared,
     table: Table,
@@ -89,10 +89,14 @@ pub fn for_each_entry(
 ) -> Result<()> {
     let (first, last) = table.keys(ALL_SLOTS).into_inner();
     let mut from = first.in_lane(lane);
+    let is_kept = |(key, _): &Entry| {
+        !matches!(table, Table::Chain | Table::Evidence)
+            || !shared.state.lock().forgotten.has_slot(key.slot)
+    };
     loop {
         let keys = from..=last.in_lane(lane);
         let mut entries = shared.entries(keys, Want::First(ENTRIES_AT_ONCE + 1))?.into_iter();
-        entries.by_ref().take(ENTRIES_AT_ONCE).try_for_each(&mut work)?;
+        entries.by_ref().take(ENTRIES_AT_ONCE).filter(is_kept).try_for_each(&mut work)?;
         let Some((next, _)) = entries.next() else { return Ok(()) };
         from = next;
     }

@@ -9,6 +9,7 @@ use crate::archive::object::{Note, Object};
 use crate::error::{Error, Result};
 use crate::format::checkpoint::Checkpoint;
 use crate::format::folder::{Folder, Name, SEGMENTS};
+use crate::format::forgotten::Forgotten;
 use crate::format::head::Head;
 use crate::format::record::{Archived, Record};
 use crate::format::segment::{Position, Source};
@@ -46,6 +47,8 @@ pub struct Plan {
     pub covered: u32,
     /// The number after that of the log's last segment.
     pub end: u32,
+    /// What is known beforehand to be forgotten. It has every segment that is gone for that reason.
+    pub forgotten: Forgotten,
 }
 
 impl Stock {
@@ -70,6 +73,9 @@ impl Stock {
 
     /// Lists the archive. Unless it is to be adopted, it must be the one that the folder knows.
     pub fn add_archive(&mut self, archive: Arc<dyn Archive>, adopts: bool) -> Result<ArchiveId> {
+        if !self.forgotten()?.is_empty() {
+            return Err(Error::ForgettingWithArchive);
+        }
         let link = Arc::new(ArchiveLink::new(archive, &self.folder));
         let mut note = Note::of(&self.latest_move()?);
         if adopts {
@@ -88,15 +94,34 @@ impl Stock {
     }
 
     fn latest_move(&self) -> Result<Archived> {
+        self.latest(last_move)
+    }
+
+    /// If no segment is absent, the log itself tells of it in time. A folder with an archive has forgotten nothing.
+    fn forgotten(&self) -> Result<Forgotten> {
+        let last = |records: &[Record]| records.iter().rev().find_map(Record::forgotten).cloned();
+        if self.has_all_files() || self.objects.is_some() {
+            Ok(Forgotten::default())
+        } else {
+            self.latest(last)
+        }
+    }
+
+    fn has_all_files(&self) -> bool {
+        self.files.last().is_some_and(|&last| self.files.len() > last as usize)
+    }
+
+    /// What `find` makes of the latest records in which it finds anything.
+    fn latest<T: Default>(&self, find: impl Fn(&[Record]) -> Option<T>) -> Result<T> {
         let checkpoint = self.latest_checkpoint().map(|it| it.0);
         let covered = checkpoint.map_or(0, |it| it.segment);
         for &number in self.local.iter().rev().take_while(|&&it| it >= covered) {
             let frames = sources::frames(&self.folder, &Local(&self.folder), number)?;
-            if let Some(latest) = frames.iter().rev().find_map(|it| last_move(&it.records)) {
+            if let Some(latest) = frames.iter().rev().find_map(|it| find(&it.records)) {
                 return Ok(latest);
             }
         }
-        Ok(checkpoint.and_then(|it| last_move(&it.records)).unwrap_or_default())
+        Ok(checkpoint.and_then(|it| find(&it.records)).unwrap_or_default())
     }
 
     /// Whether an interrupted run has put the checkpoint aside, and so began with the first segment.
@@ -160,7 +185,16 @@ impl Stock {
             confirmed = confirmed.max(Position { segment: end - 1, offset: 0 });
         }
         let old = old.map(|(it, name)| (it.clone(), name));
-        Ok(Plan { base, old, salvage, moved, confirmed, covered, end })
+        Ok(Plan {
+            base,
+            old,
+            salvage,
+            moved,
+            confirmed,
+            covered,
+            end,
+            forgotten: self.forgotten()?,
+        })
     }
 
     /// The checkpoint, if its index is whole and the segments before it can add nothing; or else an empty one.
@@ -225,8 +259,7 @@ impl Stock {
         if self.files.is_empty() && self.latest_checkpoint().is_none() {
             return Err(Error::NoSegments(self.folder.path.clone()));
         }
-        let has_all = self.files.last().is_some_and(|&last| self.files.len() > last as usize);
-        if has_all {
+        if self.has_all_files() {
             return Ok(());
         }
         let before = self.latest_move()?.before;

@@ -14,6 +14,7 @@ use crate::archive::object::Note;
 use crate::format::checkpoint::Checkpoint;
 use crate::format::entry::Table;
 use crate::format::epoch::StoredEpoch;
+use crate::format::forgotten::Forgotten;
 use crate::format::record::{Archived, Ends, Fork, Link, Manifest, Record};
 use crate::format::segment::{Extent, Position};
 use crate::state::index::Index;
@@ -50,6 +51,10 @@ pub struct State {
     pub earliest_linked: Option<Slot>,
     /// The segments that any recovery has found absent or incomplete.
     pub lost: BTreeSet<u32>,
+    pub forgotten: Forgotten,
+    /// The segment and the slot of each part of the blocks that have been claimed since the sweeper last looked.
+    /// It is `None` until that first does.
+    pub new_claims: Option<Vec<(u32, Slot)>>,
     pub index: Index,
     /// The checkpoint of the latest seal, until it is durable. It lacks its runs.
     pub due: Option<Arc<Checkpoint>>,
@@ -70,6 +75,10 @@ impl State {
         match record {
             Record::Unclaimed(pages) => _ = self.unclaimed.insert(pages),
             Record::Folded(copy) => self.unclaimed.extend(copy.pages(frame.segment)),
+            // Only a recovery meets these, since it learns first what is forgotten.
+            Record::Block(_) | Record::Mended(_) | Record::Fork(_)
+                if record.block().is_some_and(|it| self.forgotten.has_slot(it.slot)) => {}
+            Record::Forgotten(forgotten) => self.forget(forgotten),
             Record::Block(manifest) => {
                 let fork = self.claim(frame, &manifest);
                 self.add_fork(fork);
@@ -121,8 +130,10 @@ impl State {
     /// that is due or that of a seal now.
     pub fn checkpoint_bytes(&self) -> usize {
         // The instructions have a part for each lane too.
-        let large = 4 + 2 * self.ends.values().count() + self.forks.len() + self.index.runs.len();
-        let small = self.unclaimed.len() + self.lost.len() + self.led.ranges().len();
+        let lanes = 2 * self.ends.values().count() + self.forgotten.lanes.len();
+        let large = 4 + lanes + self.forks.len() + self.index.runs.len();
+        let segments = self.lost.len() + self.forgotten.segments.len();
+        let small = self.unclaimed.len() + segments + self.led.ranges().len();
         let bytes = large * LARGE_ITEM
             + (self.dropped.len() + self.fork_sets) * MIDDLE_ITEM
             + small * SMALL_ITEM
@@ -136,7 +147,41 @@ impl State {
         self.forks.range(first..=last).map(|(_, fork)| fork.link)
     }
 
+    /// Whether a segment is in the folder, unless it has been lost.
+    pub fn is_local(&self, segment: u32) -> bool {
+        segment >= self.archived.before && !self.forgotten.has_segment(segment)
+    }
+
+    /// The index keeps what it has of forgotten slots until its next merge, and readers pass that over.
+    fn forget(&mut self, Forgotten { lanes, segments }: Forgotten) {
+        let count = self.ends.lanes();
+        for kept in lanes.into_iter().flatten() {
+            let ends = &mut self.ends[kept.first.block.slot];
+            if self.forgotten.raise(count, kept)
+                && ends.start.is_none_or(|start| start.block.slot < kept.slot)
+            {
+                ends.prepend(kept.first);
+            }
+        }
+        let latest = self.forgotten.slots().into_iter().max();
+        let early = self.forks.keys().copied().take_while(|it| Some(it.slot) < latest);
+        for block in Vec::from_iter(early.filter(|it| self.forgotten.has_slot(it.slot))) {
+            self.release(block);
+        }
+        self.forgotten.add_segments(segments);
+        self.lost.retain(|&segment| !self.forgotten.has_segment(segment));
+    }
+
+    /// The record of all that is forgotten, if anything is.
+    pub fn forgotten_record(&self) -> Option<Record> {
+        (!self.forgotten.is_empty()).then(|| Record::Forgotten(self.forgotten.clone()))
+    }
+
     fn claim(&mut self, frame: Position, manifest: &Manifest) -> Fork {
+        if let Some(claims) = &mut self.new_claims {
+            let segments = manifest.segments().chain([frame.segment]);
+            claims.extend(segments.map(|segment| (segment, manifest.info.block.slot)));
+        }
         let extents = Vec::from_iter(manifest.sets.iter().filter_map(|set| set.extent()));
         extents.iter().for_each(|pages| _ = self.unclaimed.remove(pages));
         let sets = manifest.sets.iter().map(|set| set.header.id()).collect();
@@ -210,10 +255,13 @@ impl State {
             matches!(key.table, Table::Evidence | Table::Notes)
                 && !ends.spans(key.slot)
                 && !is_left_behind
+                && !self.forgotten.has_slot(key.slot)
                 && places.next().is_some()
         });
         let ends = self.ends.values().filter(|ends| ends.root.is_some());
-        let mut records = Vec::from_iter(ends.copied().map(Record::Ends));
+        // The ends come second, since a chain may have been filled in after its lane was last forgotten.
+        let mut records = Vec::from_iter(self.forgotten_record());
+        records.extend(ends.copied().map(Record::Ends));
         records.extend([
             Record::Led(self.led.clone()),
             Record::Instructions(self.instructions.clone()),

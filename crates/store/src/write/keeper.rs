@@ -1,30 +1,25 @@
 //! The upkeep of a folder, which no write has to wait for. Any of it may fail, or be cut short by a
 //! crash, and is then done later.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::io::ErrorKind;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 
 use crate::error::{Error, Result};
+use crate::forget::sweeper::Sweeper;
 use crate::format::checkpoint::Checkpoint;
 use crate::format::folder::{Folder, INDEX, Lock, Name};
 use crate::format::head::Head;
-use crate::format::page::PAYLOAD;
 use crate::format::run::Run;
 use crate::format::segment::{self, Extent, Tag};
 use crate::io::buffer::PAGE;
 use crate::io::disk::Access;
 use crate::read::shared::Shared;
-use crate::state::State;
-use crate::state::index::Entries;
+use crate::write::runs::{Merge, Sieve};
 
-/// A run of this many pages is not merged again. That bounds the work of a checkpoint, and ten million
-/// blocks still make only a few hundred runs.
-const FULL_RUN_PAGES: usize = 1024;
-
-/// Advances the head, gives the space of dropped blocks back, writes the checkpoint and the index after
+/// Advances the head, gives the space of dropped and forgotten blocks back, writes the checkpoint and the index after
 /// a seal, and makes the next segment. The folder stays locked as long as a keeper exists.
 #[derive(Clone)]
 pub struct Keeper(Arc<Inner>);
@@ -38,6 +33,8 @@ struct Inner {
     /// The most pages of old runs that a checkpoint merges. A merge needs room for a second copy, so this begins again
     /// at 0 when a checkpoint fails, and doubles with each that succeeds.
     merged_pages: Mutex<usize>,
+    /// A recovery has none.
+    sweeper: OnceLock<Mutex<Sweeper>>,
     _lock: Lock,
 }
 
@@ -49,13 +46,33 @@ impl Keeper {
             head: head.into(),
             made: (last_segment, Tag::NONE).into(),
             merged_pages: usize::MAX.into(),
+            sweeper: OnceLock::new(),
             _lock: lock,
         }))
     }
 
-    /// Does all the upkeep that is due, and returns the first failure.
+    pub(crate) fn set_sweeper(&self, sweeper: Sweeper) {
+        _ = self.0.sweeper.set(sweeper.into());
+    }
+
+    /// Does the upkeep that is due, unless it stays [busy](Self::is_busy), and returns the first failure.
     pub fn step(&self) -> Result<()> {
-        self.tidy().and_then(|()| self.make_segment(self.head().synced.segment + 1)).map(drop)
+        self.sweep().and_then(|()| self.make_segment(self.head().synced.segment + 1)).map(drop)
+    }
+
+    /// Whether so much has been forgotten that the next step should follow at once.
+    pub fn is_busy(&self) -> bool {
+        self.0.sweeper.get().is_some_and(|it| it.lock().is_busy())
+    }
+
+    /// Tidies, and gives back some of the space of forgotten blocks. The caller must not hold the writer.
+    pub(crate) fn sweep(&self) -> Result<()> {
+        let tidied = self.tidy();
+        let lacks_room = tidied.as_ref().is_err_and(Error::is_full_disk);
+        match self.0.sweeper.get().and_then(|it| it.lock().step(lacks_room)) {
+            Some(swept) => self.tidy().and(swept),
+            None => tidied,
+        }
     }
 
     /// The part of a step that the writer would not do by itself when it is needed.
@@ -112,10 +129,11 @@ impl Keeper {
     fn free(&self) -> Result<()> {
         let shared = &*self.0.shared;
         let mut state = shared.state.lock();
-        let State { unclaimed, archived, lost, .. } = &mut *state;
+        let mut unclaimed = std::mem::take(&mut state.unclaimed);
         // A recovery may have put a seal where a segment's lost pages were.
-        let is_there = |segment| segment >= archived.before && !lost.contains(&segment);
+        let is_there = |segment| state.is_local(segment) && !state.lost.contains(&segment);
         unclaimed.retain(|pages| is_there(pages.start.segment) && pages.len > 0);
+        state.unclaimed = unclaimed;
         let loose =
             BTreeSet::from_iter(shared.loose.lock().values().filter_map(|it| it.stored.extent()));
         let unused = Vec::from_iter(state.unclaimed.difference(&loose).copied());
@@ -141,15 +159,16 @@ impl Keeper {
             _ = folder.with(sealed, Access::Update, |file| file.sync());
         }
         let merged_pages = std::mem::take(&mut *self.0.merged_pages.lock());
-        let runs = add_run(folder, &old_runs, &frozen, merged_pages)?;
-        let checkpoint = Checkpoint { runs, ..Checkpoint::clone(&due) };
-        let prepared = checkpoint.prepare(folder);
-        prepared.and_then(|()| folder.rename(Name::NewCheckpoint, Name::Checkpoint)).inspect_err(
-            |_| {
-                let unused = checkpoint.runs.last().filter(|run| !old_runs.contains(run));
-                unused.into_iter().for_each(|run| _ = folder.remove(run.name()));
-            },
-        )?;
+        // A recovery has yet to learn of some proofs, whose slots keep their notes.
+        let sieve = Sieve::of(&due, state).filter(|_| !self.head().is_recovering);
+        let mut merge = Merge::new(folder, &old_runs, sieve, merged_pages);
+        let replace = |runs| {
+            let checkpoint = Checkpoint { runs, ..Checkpoint::clone(&due) };
+            checkpoint.prepare(folder)?;
+            folder.rename(Name::NewCheckpoint, Name::Checkpoint).map(|()| checkpoint)
+        };
+        let checkpoint =
+            merge.runs_with(&frozen).and_then(replace).inspect_err(|_| merge.undo())?;
         // If this fails, a start may find either checkpoint, so the runs of both stay.
         folder.sync_name(Name::Checkpoint)?;
 
@@ -177,37 +196,6 @@ fn punch(folder: &Folder, extents: &[Extent], is_sealed: bool) -> Result<()> {
         }
         if is_sealed { file.sync() } else { Ok(()) }
     })
-}
-
-/// The runs of an index that also has these entries. The new run takes in the latest old ones while they
-/// are not much larger than it is, so there are few small runs, and an entry is rewritten only a few times.
-fn add_run(
-    folder: &Folder,
-    in_use: &[Run],
-    newer: &[Arc<Entries>],
-    mut merged_pages: usize,
-) -> Result<Vec<Run>> {
-    let mut runs = in_use.to_vec();
-    let newer = newer.iter().flat_map(|entries| entries.iter().map(|(&key, it)| (key, it.clone())));
-    let mut parts = VecDeque::from([Vec::from_iter(newer)]);
-    let bytes: usize = parts[0].iter().map(|(key, value)| size_of_val(key) + value.len()).sum();
-    let mut pages = bytes.div_ceil(PAYLOAD);
-    // A run that cannot be read stays as it is.
-    while let Some(run) =
-        runs.last().filter(|it| (it.pages as usize) < FULL_RUN_PAGES.min(2 * pages))
-        && run.pages as usize <= merged_pages
-        && let Ok(older) = run.all_pages(folder).collect::<Result<Vec<_>>>()
-    {
-        (pages, merged_pages) = (pages + older.len(), merged_pages - older.len());
-        older.into_iter().for_each(|page| parts.push_front(page));
-        runs.pop();
-    }
-    if pages > 0 {
-        let mut entries = Entries::new();
-        entries.extend(parts.into_iter().flatten());
-        runs.push(Run::create(folder, &entries, in_use)?);
-    }
-    Ok(runs)
 }
 
 fn remove_other_runs(folder: &Folder, kept: &[Run]) -> Result<()> {

@@ -6,5 +6,6 @@ pub mod keeper;
 pub mod limit;
 pub mod opening;
 pub mod room;
+pub mod runs;
 pub mod stage;
 pub mod store;

@@ -36,6 +36,9 @@ const UPKEEP_COMMITS: u64 = 4;
 /// What no write may take, since the archiver's record needs it.
 pub const FOR_ARCHIVING: u64 = FREEING_COMMITS / 2 * SMALL_COMMIT;
 
+/// What a store that may forget sets aside besides. A client may need several calls to find out how much must go.
+pub const FOR_FORGETTING: u64 = 32 * SMALL_COMMIT;
+
 /// XFS makes no file unless some hundred kilobytes are free. So the upkeep also has this share of the disk, up to so many bytes.
 const FILE_SYSTEM_SHARE: u64 = 256;
 const FILE_SYSTEM_BYTES: u64 = 4 << 20;
@@ -46,7 +49,7 @@ const NEVER_LENT_SHARE: u64 = 1024;
 /// How much of the reserve a write may take.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Rank {
-    /// All of it: the archiver's record, after which whole segments go.
+    /// All of it: the records after which blocks go to the archive, or are forgotten.
     Archiving,
     /// All that this and the upkeep do not need: a root or a prune.
     Freeing,
@@ -67,6 +70,8 @@ pub struct Reserve {
     pub disk_bytes: u64,
     /// The room that was left when nothing came back of a loan to the file system. None of it is upkeep.
     pub left_by_lost_loan: u64,
+    /// [`FOR_FORGETTING`] or 0.
+    pub for_forgetting: u64,
 }
 
 impl Reserve {
@@ -97,12 +102,13 @@ impl Reserve {
     /// The bytes that a write of this rank must leave, besides the upkeep.
     pub fn left_by(&mut self, rank: Rank, state: &State) -> u64 {
         self.expect(0, state);
-        let for_freeing = FREEING_COMMITS * SMALL_COMMIT + self.for_forks(state);
+        let for_freeing =
+            FREEING_COMMITS * SMALL_COMMIT + self.for_forgetting + self.for_forks(state);
         let for_blocks = self.most_fork_bytes.min(3 * self.largest_block) / 8 * 9
             + FREEING_COMMITS * SMALL_COMMIT;
         match rank {
             Rank::Archiving => 0,
-            Rank::Freeing => FOR_ARCHIVING,
+            Rank::Freeing => FOR_ARCHIVING + self.for_forgetting,
             Rank::Needed => for_freeing,
             Rank::Working => for_freeing + for_blocks,
             Rank::Ordinary => for_freeing + for_blocks + WORKING_COMMITS * SMALL_COMMIT,

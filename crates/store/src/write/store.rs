@@ -8,6 +8,7 @@ use kestrel_shred::{ClusterId, Lanes};
 use parking_lot::Mutex;
 
 use crate::error::{Error, Result};
+use crate::forget::sweeper::Sweeper;
 use crate::format::folder::{Folder, Name};
 use crate::format::head::Head;
 use crate::format::record::Record;
@@ -19,7 +20,7 @@ use crate::read::replay::Replayed;
 use crate::write::commit::Log;
 use crate::write::keeper::Keeper;
 use crate::write::opening;
-use crate::write::room::Rank;
+use crate::write::room::{FOR_FORGETTING, Rank};
 use crate::write::stage::Writer;
 
 /// The only writer of a data folder. It starts no threads, and between calls it holds no open file
@@ -121,6 +122,7 @@ impl Store {
         let is_new = found == Head::default() && tail.is_empty() && is_head_current;
         let writer = Arc::new(Mutex::new(writer));
         let loan = WriterLoan(Arc::new(Arc::downgrade(&writer).into()));
+        keeper.set_sweeper(Sweeper::new(reader.clone(), loan.clone()));
         Ok((Self { reader, writer, loan, keeper, has_lent_keeper: false, is_new }, recovered))
     }
 
@@ -146,6 +148,12 @@ impl Store {
         self.writer.lock().log.reserve.allow_for(largest_block_bytes);
     }
 
+    /// Prepares for [`Write::Forget`]: sets aside the space that it takes on a full disk, and keeps the segments of a
+    /// small folder small.
+    pub fn expect_forgetting(&mut self) {
+        self.writer.lock().log.reserve.for_forgetting = FOR_FORGETTING;
+    }
+
     /// A reader, which other threads can use while this store writes.
     pub fn reader(&self) -> Reader {
         self.reader.clone()
@@ -168,7 +176,10 @@ impl Store {
         let results = self.writer.lock().apply(writes);
         if !self.has_lent_keeper {
             // What fails is tried again after the next batch.
-            let _ = self.keeper.tidy();
+            let _ = self.keeper.sweep();
+            while self.keeper.is_busy() {
+                let _ = self.keeper.sweep();
+            }
         }
         results
     }

@@ -9,9 +9,11 @@ use crate::blocks::apply;
 use crate::folders::{DATA, Decay, Frail, try_open};
 use crate::script::{Script, after};
 
-/// Calls `test` with the disk and the model as they are before each batch of two scripts.
+/// Calls `test` with the disk and the model as they are before each batch of a few scripts.
 pub fn before_each_batch(test: impl Fn(&Script, &Image, &ModelStore, &[Write])) {
-    for script in [Script::new(0, 25), Script::new(1, 25), Script::with_lanes(3, 25, 3)] {
+    let keeping = [Script::new(0, 25), Script::new(1, 25), Script::with_lanes(3, 25, 3)];
+    let forgetting = [Script::forgetting(1, 30, 1), Script::forgetting(2, 30, 3)];
+    for script in keeping.into_iter().chain(forgetting) {
         let (mut frail, mut model) = script.begin();
         for batch in &script.batches {
             let mut whole = script.repeated(batch);
@@ -137,10 +139,11 @@ fn random_faults_of_every_kind_in_any_order_leave_what_the_model_has() {
     let seeds = std::env::var("KESTREL_STORE_SEEDS").unwrap_or("0..80".into());
     let (first, end) = seeds.split_once("..").unwrap();
     let seeds = first.parse().unwrap()..end.parse().unwrap();
-    for (seed, lanes) in seeds.flat_map(|seed| [(seed, 1), (seed, 3)]) {
-        println!("seed {seed}, {lanes} lanes");
-        let (script, mut random) =
-            (Script::with_lanes(seed, 40, lanes), fastrand::Rng::with_seed(seed));
+    let kinds = |seed: u64| [(seed, 1, false), (seed, 3, false), (seed, 1 + seed / 2 % 3, true)];
+    for (seed, lanes, forgets) in seeds.flat_map(kinds) {
+        println!("seed {seed}, {lanes} lanes, forgets: {forgets}");
+        let draw = if forgets { Script::forgetting } else { Script::with_lanes };
+        let (script, mut random) = (draw(seed, 40, lanes), fastrand::Rng::with_seed(seed));
         let (mut frail, mut model) = script.begin();
         for batch in &script.batches {
             draw_faults(&frail.disk, &mut random);

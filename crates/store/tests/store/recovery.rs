@@ -43,11 +43,11 @@ pub fn assert_is_refused_unchanged(image: &Image, file: &Path) {
     assert_eq!(disk.machine().steps, 0);
 }
 
-fn segments(image: &Image) -> Vec<PathBuf> {
+pub fn segments(image: &Image) -> Vec<PathBuf> {
     image.files().into_keys().filter(|file| file.starts_with("/data/segments")).collect()
 }
 
-fn caches(image: &Image) -> Vec<PathBuf> {
+pub fn caches(image: &Image) -> Vec<PathBuf> {
     let is_cache =
         |file: &PathBuf| !file.starts_with("/data/segments") && !file.ends_with("identity");
     image.files().into_keys().filter(is_cache).collect()

@@ -27,6 +27,31 @@ impl Script {
     }
 
     pub fn with_lanes(seed: u64, batches: usize, lanes: u64) -> Self {
+        Self::drawn_by(seed, batches, lanes, Self::draw)
+    }
+
+    /// The same with a longer chain, which is forgotten again and again.
+    pub fn forgetting(seed: u64, batches: usize, lanes: u64) -> Self {
+        Self::drawn_by(seed, batches, lanes, |script, random, model| match random.u8(..8) {
+            0 => vec![Write::Forget(Slot(script.slot.saturating_sub(random.u64(..12))))],
+            1 | 2 => {
+                script.slot += 1;
+                let tip = model.cut()[script.slot as usize % script.lanes.count()];
+                let len = random.choice([100, 20_000, 2 * SET + 7]).unwrap();
+                let block = Block::new(script.slot, tip.map(|it| &script.blocks[&it]), len);
+                let proof = random.bool().then(|| prove(script.slot));
+                [script.add(block.clone()), vec![root([&block])], Vec::from_iter(proof)].concat()
+            }
+            _ => script.draw(random, model),
+        })
+    }
+
+    fn drawn_by(
+        seed: u64,
+        batches: usize,
+        lanes: u64,
+        draw: fn(&mut Self, &mut fastrand::Rng, &ModelStore) -> Vec<Write>,
+    ) -> Self {
         let (slot, lanes) = (8 * lanes, Lanes::new(lanes).unwrap());
         let (mut random, mut model) =
             (fastrand::Rng::with_seed(seed), ModelStore::with_lanes(lanes));
@@ -44,7 +69,7 @@ impl Script {
         while script.batches.len() < batches {
             let mut batch = Vec::new();
             for _ in 0..random.usize(1..5) {
-                let writes = script.draw(&mut random, &model);
+                let writes = draw(&mut script, &mut random, &model);
                 model = after(&model, &writes);
                 batch.extend(writes);
             }
@@ -173,20 +198,38 @@ impl Script {
         confirmed: &[bool],
     ) {
         let taken = batch.iter().zip(confirmed).filter(|it| *it.1).map(|it| it.0.clone());
-        let (mut least, mut most) = (after(before, &Vec::from_iter(taken)), after(before, batch));
+        let mut least = after(before, &Vec::from_iter(taken));
         let (mut reader, found) = (frail.store.reader(), &frail.recovered);
+        // What the store says that it has forgotten must have been asked for. It must lack just that.
+        let asked = after(before, batch);
+        let lane = |slot: Slot| usize::from(self.lanes.lane_of(slot).0);
+        let is_gone = |slot: Slot| found.kept_from.get(lane(slot)).is_some_and(|&it| slot < it);
+        for slot in (0..=self.slot).map(Slot) {
+            let all = [least.has_forgotten(slot), is_gone(slot), asked.has_forgotten(slot)];
+            assert!(all.is_sorted(), "slot {slot} is forgotten: {all:?}");
+        }
+        let keeping = batch.iter().filter(|it| !matches!(it, Write::Forget(_)));
+        let mut most = after(before, &Vec::from_iter(keeping.cloned()));
+        let kept =
+            |chain: Vec<BlockRef>| chain.into_iter().filter(|it| !is_gone(it.slot)).collect();
         let all = [least.recovered(), found.clone(), most.recovered()];
 
         let chain = Vec::from_iter(reader.walk_chain(Slot(0)).map(|info| info.unwrap().block));
         assert_eq!(found.root().as_ref(), chain.last());
-        assert_between([least.chain(), chain.clone(), most.chain()]);
+        assert_between([kept(least.chain()), chain.clone(), kept(most.chain())]);
         for (&id, block) in &self.blocks {
             let times =
                 chain.iter().chain(found.blocks.iter().map(|it| &it.block)).filter(|it| **it == id);
             let is_dropped =
                 |it: &Write| matches!(it, Write::Drop(all) if all[0].block() == Some(id));
             match (reader.read_block(id), times.count()) {
-                (Ok(bytes), 1) => {
+                (Err(Error::Forgotten { start, .. }), 0) if is_gone(id.slot) => {
+                    assert_eq!(chain.iter().find(|it| lane(it.slot) == lane(id.slot)), Some(&start))
+                }
+                (Err(Error::NotHeld(_)), 0) if is_gone(id.slot) => {
+                    assert!(!before.is_rooted(id), "{id} is denied")
+                }
+                (Ok(bytes), 1) if !is_gone(id.slot) => {
                     let is_allowed = least.holds(id) || batch.contains(&block.claim());
                     assert!(is_allowed && bytes == block.bytes, "{id} is wrong");
                 }
@@ -216,7 +259,13 @@ impl Script {
         let mut before = after(before, &flawless[..synced.unwrap_or(0)]);
         for slot in (0..=self.slot).map(Slot) {
             let rooted = chain.iter().find(|block| block.slot == slot);
-            if rooted.is_none() {
+            if is_gone(slot) {
+                assert_eq!(reader.witnesses(slot), []);
+                let leader = before.rooted_signer(slot).unwrap().or(before.noted_leader(slot));
+                let is_owed = before.proof(slot).is_some() && leader.is_some();
+                assert!(!is_owed || reader.noted_leader(slot) == leader, "the leader of {slot}");
+                continue;
+            } else if rooted.is_none() {
                 let allowed = [least.noted_leader(slot), most.noted_leader(slot)];
                 assert!(allowed.contains(&reader.noted_leader(slot)), "the note of {slot}");
             }

@@ -1,0 +1,138 @@
+//! Making the runs of the next checkpoint: the new entries come in, and those of forgotten slots go.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use kestrel_shred::Slot;
+use parking_lot::Mutex;
+
+use crate::error::Result;
+use crate::format::checkpoint::Checkpoint;
+use crate::format::entry::{Entry, Key, Table};
+use crate::format::folder::Folder;
+use crate::format::forgotten::Forgotten;
+use crate::format::page::PAYLOAD;
+use crate::format::record::Record;
+use crate::format::run::Run;
+use crate::state::State;
+use crate::state::index::Entries;
+
+/// A run of this many pages is not merged again. That bounds the work of a checkpoint, and ten million
+/// blocks still make only a few hundred runs.
+const FULL_RUN_PAGES: usize = 1024;
+
+/// So many of a run's pages are read to tell how much of it is forgotten.
+const SAMPLED_PAGES: u32 = 8;
+
+/// Tells which entries a folder that has forgotten still needs.
+pub struct Sieve {
+    pub forgotten: Forgotten,
+    /// The slots that have a proof. Their notes say whether its signer led.
+    proven: BTreeSet<Slot>,
+}
+
+impl Sieve {
+    pub fn new(forgotten: Forgotten, state: &State) -> Self {
+        Self { forgotten, proven: state.proofs.iter().map(|&(slot, _)| slot).collect() }
+    }
+
+    /// It goes by what the checkpoint itself says is forgotten, so that its index has no gap whatever becomes of later records.
+    pub fn of(checkpoint: &Checkpoint, state: &Mutex<State>) -> Option<Self> {
+        let forgotten = checkpoint.records.iter().find_map(Record::forgotten)?;
+        Some(Self::new(forgotten.clone(), &state.lock()))
+    }
+
+    pub fn keeps(&self, key: &Key) -> bool {
+        match key.table {
+            Table::Proofs | Table::Accused => true,
+            Table::Notes if self.proven.contains(&key.slot) => true,
+            Table::Chain | Table::Evidence | Table::Notes => !self.forgotten.has_slot(key.slot),
+            Table::Segments => {
+                !key.slot.0.try_into().is_ok_and(|it| self.forgotten.has_segment(it))
+            }
+        }
+    }
+
+    /// Whether about half of a run or more is needless, so that writing it anew saves more than it takes.
+    fn is_worth_using_on(&self, folder: &Folder, run: &Run) -> bool {
+        let latest = self.forgotten.slots().into_iter().max().unwrap_or_default();
+        let tables = [Table::Chain, Table::Evidence, Table::Notes];
+        if !tables.iter().any(|table| run.overlaps(&table.keys(Slot(0)..=latest))) {
+            return false;
+        }
+        let pages = (0..run.pages).step_by(run.pages.div_ceil(SAMPLED_PAGES) as usize);
+        let sample = pages.flat_map(|page| run.page(folder, page)).flatten();
+        let (kept, needless): (Vec<_>, Vec<_>) = sample.partition(|(key, _)| self.keeps(key));
+        !needless.is_empty() && bytes_of(&needless) >= bytes_of(&kept)
+    }
+}
+
+pub struct Merge<'a> {
+    folder: &'a Folder,
+    old: &'a [Run],
+    sieve: Option<Sieve>,
+    /// How many more pages of old runs may be taken into new ones.
+    pages_left: usize,
+    /// The old runs, and then every one that has been made.
+    known: Vec<Run>,
+}
+
+impl<'a> Merge<'a> {
+    pub fn new(folder: &'a Folder, old: &'a [Run], sieve: Option<Sieve>, pages: usize) -> Self {
+        Self { folder, old, sieve, pages_left: pages, known: old.to_vec() }
+    }
+
+    /// The runs of an index that also has these entries. A run that cannot be read stays as it is.
+    pub fn runs_with(&mut self, newer: &[Arc<Entries>]) -> Result<Vec<Run>> {
+        let mut runs = Vec::new();
+        for run in self.old {
+            let is_stale =
+                self.sieve.as_ref().is_some_and(|it| it.is_worth_using_on(self.folder, run));
+            let is_sifted = is_stale
+                && self.read(run).is_some_and(|entries| self.add(&mut runs, entries).is_ok());
+            runs.extend((!is_sifted).then(|| run.clone()));
+        }
+        let newer = newer.iter().flat_map(|it| it.iter().map(|(&key, it)| (key, it.clone())));
+        self.add(&mut runs, newer.collect())?;
+        Ok(runs)
+    }
+
+    /// Removes the runs that it has made.
+    pub fn undo(&self) {
+        self.known[self.old.len()..].iter().for_each(|run| _ = self.folder.remove(run.name()));
+    }
+
+    fn read(&self, run: &Run) -> Option<Vec<Entry>> {
+        Some(run.all_pages(self.folder).collect::<Result<Vec<_>>>().ok()?.concat())
+    }
+
+    /// Appends a run of these entries, or else changes nothing. It takes in the latest runs while they are not much
+    /// larger than it is, so there are few small runs, and an entry is rewritten only a few times.
+    fn add(&mut self, runs: &mut Vec<Run>, mut newer: Vec<Entry>) -> Result<()> {
+        let is_kept = |(key, _): &Entry| self.sieve.as_ref().is_none_or(|it| it.keeps(key));
+        newer.retain(is_kept);
+        let (mut pages, mut untouched) = (bytes_of(&newer).div_ceil(PAYLOAD), &runs[..]);
+        let mut parts = VecDeque::from([newer]);
+        while let [earlier @ .., run] = untouched
+            && (run.pages as usize) < FULL_RUN_PAGES.min(2 * pages)
+            && run.pages as usize <= self.pages_left
+            && let Some(older) = self.read(run)
+        {
+            (pages, untouched) = (pages + run.pages as usize, earlier);
+            self.pages_left -= run.pages as usize;
+            parts.push_front(older);
+        }
+        if pages > 0 {
+            let mut entries = Entries::new();
+            entries.extend(parts.into_iter().flatten().filter(is_kept));
+            let run = Run::create(self.folder, &entries, &self.known)?;
+            self.known.push(run.clone());
+            runs.splice(untouched.len().., [run]);
+        }
+        Ok(())
+    }
+}
+
+fn bytes_of(entries: &[Entry]) -> usize {
+    entries.iter().map(|(key, value)| size_of_val(key) + value.len()).sum()
+}
