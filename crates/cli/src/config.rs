@@ -73,6 +73,8 @@ pub struct NodeFile {
     start: Option<StartTable>,
     history: Option<HistoryTable>,
     #[serde(default)]
+    allow_forgetting: bool,
+    #[serde(default)]
     pub api: Api,
     metrics: Option<Metrics>,
     #[serde(default)]
@@ -241,6 +243,7 @@ impl NodeFile {
         (config.upstreams, config.feed) = (self.upstreams.clone(), self.feed.clone());
         config.trusted_upstreams = self.trusted_upstreams.clone();
         config.link_mbit = self.link_mbit;
+        config.allow_forgetting = self.allow_forgetting;
         config.max_root_age = self.max_root_age_ms.map(Duration::from_millis);
         config.socket_buffer_bytes = self.socket_buffer_bytes.unwrap_or(config.socket_buffer_bytes);
         config.offloads = self.offloads.unwrap_or(config.offloads);

@@ -75,8 +75,12 @@ fn list(out: &mut impl Write, reader: &Reader, from: Option<u64>) -> anyhow::Res
     let lanes = reader.lanes();
     for (lane, root) in lanes.iter().zip(reader.cut()) {
         writeln!(out, "root    {}", root.map_or("genesis".into(), |root| lanes.show_block(root)))?;
-        if let Some(start) = reader.start(lane).map(|start| lanes.show_block(start.block)) {
-            writeln!(out, "start   {start}; the node joined late, and lacks earlier blocks")?;
+        if let Some(start) = reader.start(lane) {
+            let why = match start.parent.is_some_and(|it| reader.has_forgotten(it.slot)) {
+                true => "the node has forgotten the earlier blocks",
+                false => "the node joined late, and lacks earlier blocks",
+            };
+            writeln!(out, "start   {}; {why}", lanes.show_block(start.block))?;
         }
     }
     let archived_before = lanes.slot_of(reader.archived_before());

@@ -18,6 +18,7 @@ mod ledger;
 mod readiness;
 mod sync;
 
+pub use chain::forgetting::ForgetCall;
 pub use equivocation::leaders::HeldProof;
 pub use ledger::{Ledger, Naming};
 pub use readiness::{check_set_up, default_max_root_age};

@@ -3,7 +3,9 @@
 use std::io;
 use std::net::SocketAddr;
 
-use kestrel_protocol::{BadCluster, FetchError, OpenError, PublishError, RootError, VoteError};
+use kestrel_protocol::{
+    BadCluster, FetchError, ForgetError, OpenError, PublishError, RootError, VoteError,
+};
 use kestrel_shred::{BlockId, BlockRef, Lane, Lanes, PublicKey, Slot};
 
 use crate::takeover::TakeoverError;
@@ -24,6 +26,11 @@ pub enum StartError {
     Unlisted(PublicKey),
     #[error("the blocks before slot {0} have moved to an archive, and the node was given none")]
     NoArchive(Slot),
+    #[error(
+        "`allow_forgetting` deletes old blocks, and the archive of [history] keeps every one; remove one of the two \
+         from the config"
+    )]
+    ForgettingWithArchive,
     #[error("cannot start from the given block and epoch: {0}")]
     Start(Error),
     #[error(
@@ -95,6 +102,8 @@ pub enum Error {
     RootRefused(BlockRef),
     #[error(transparent)]
     Epoch(#[from] BadCluster),
+    #[error(transparent)]
+    Forget(#[from] ForgetError),
     /// The text is the error of the write with which the fault began.
     #[error("the node cannot write to its disk: {0}")]
     DiskFault(String),
@@ -141,6 +150,9 @@ impl From<kestrel_store::Error> for Error {
     fn from(error: kestrel_store::Error) -> Self {
         match error {
             kestrel_store::Error::NotHeld(block) => Self::NotFound(block.slot),
+            kestrel_store::Error::Forgotten { block, start } => {
+                Self::BeforeStart { slot: block.slot, start }
+            }
             kestrel_store::Error::Damaged(block) => Self::Damaged(block),
             kestrel_store::Error::Archive(cause) => Self::ArchiveDown(cause.to_string()),
             kestrel_store::Error::WrongArchive(why) => Self::ArchiveDown(why.to_string()),

@@ -4,7 +4,7 @@ use std::ops::Deref;
 
 use kestrel_protocol::{FeedPolicy, HeldProof, RootError, RootStatus};
 use kestrel_shred::{BlockId, BlockRef, Lane, PublicKey, Slot};
-use kestrel_store::{Recovery, RecoveryReport, Store};
+use kestrel_store::{Reader, Recovery, RecoveryReport, Store};
 
 use crate::block::Block;
 use crate::client::block::BlockReader;
@@ -156,7 +156,8 @@ impl Node {
     /// that is later: first the blocks that are rooted already, and then each as it is.
     ///
     /// Unlike a subscription, this repeats nothing, and may be read as slowly as the caller likes. The blocks of
-    /// different lanes come in no fixed order.
+    /// different lanes come in no fixed order. It fails with [`Error::BeforeStart`] rather than leave out a
+    /// [forgotten](Self::forget_before) block, unless `from` is 0 and it has yet to give a block of that lane.
     pub fn rooted_chain(&self, from: Slot) -> RootedChain {
         RootedChain::new(self.mailer().clone(), self.view, from)
     }
@@ -179,8 +180,8 @@ impl Node {
     /// If the block is not held, [`Error::NotFound`] means that it is not on the rooted chain and
     /// never will be. [`Error::NotYetKnown`] means that the node is not ready, or that its root has
     /// not reached the slot. [`Error::ArchiveDown`] means that the block has moved to the archive,
-    /// and may be readable later. [`Error::BeforeStart`] means that the node joined late, and has not
-    /// filled in that slot. [`Error::WrongSlot`] means that `id` is not of `slot`.
+    /// and may be readable later. [`Error::BeforeStart`] means that the node joined late and has not
+    /// filled in that slot, or has forgotten it. [`Error::WrongSlot`] means that `id` is not of `slot`.
     pub async fn block(&self, slot: Slot, id: Option<BlockId>) -> Result<BlockReader, Error> {
         let slot = match id {
             Some(id) => self.view.checked(BlockRef { slot, id })?.slot,
@@ -201,7 +202,8 @@ impl Node {
     ///
     /// A range never ends short in silence. If the root has not reached `last`, [`Error::NotYetKnown`] follows the
     /// blocks that are rooted. So it does without `last` if the node is neither ready nor current, since its root may be old.
-    /// If the node joined after `first`, the range begins with [`Error::BeforeStart`].
+    /// If the node joined after `first`, the range begins with [`Error::BeforeStart`]. That also comes in place of a
+    /// block that is forgotten.
     pub fn blocks(&self, first: Slot, last: Option<Slot>) -> Result<BlockRange, Error> {
         let last = last.map(|slot| self.view.place(slot)).transpose()?;
         let first = self.view.place(first)?;
@@ -310,12 +312,23 @@ impl Node {
     }
 
     /// Makes a node that joined late fetch the rooted blocks from `slot` on that are before its
-    /// start. Their ids vouch for them, so no earlier epoch is needed.
+    /// start. Their ids vouch for them, so no earlier epoch is needed. It leaves out those that it has forgotten.
     ///
     /// This returns once the request is on disk. The blocks come newest first and cause no events;
     /// [`Status::start`](crate::Status::start) moves back with each.
     pub async fn fill_from(&self, slot: Slot) -> Result<(), Error> {
         self.mailer().call(|reply| LedgerCommand::FillFrom(slot, reply)).await
+    }
+
+    /// Deletes the blocks of the slots before `slot`, in all lanes, if [`Config::allow_forgetting`] is set. The root of
+    /// some lane must have reached `slot`. Each lane keeps its root and whatever follows that, so a lane that lags may
+    /// have more to forget at the next call. Proofs, epochs and the record of signed slots stay.
+    ///
+    /// The node is then like one that [joined](Self::start_from) at its first kept block, except that it never fetches
+    /// the forgotten ones again. This returns once that is durable, and the space comes back in the background. It
+    /// works on a full disk. A call that fails with [`Error::DiskFault`] or is dropped may still take effect.
+    pub async fn forget_before(&self, slot: Slot) -> Result<(), Error> {
+        self.mailer().call(|reply| LedgerCommand::ForgetBefore(slot, reply)).await
     }
 
     /// Replaces [`Config::feed`] until the node stops. The followers that are still allowed keep their feeds.
@@ -348,8 +361,8 @@ impl Node {
             {
                 // The protocol remembers only the end of each chain, and the store has the rest.
                 Err(refusal @ Error::Root(RootError::Backwards { asked, .. })) => {
-                    let rooted = self.reads.start(move |it| Ok(it.rooted(asked.slot)?)).await?;
-                    rooted.filter(|info| info.block == asked).ok_or(refusal)?;
+                    let is_final = self.reads.start(move |it| is_known_ancestor(it, asked)).await?;
+                    is_final.then_some(()).ok_or(refusal)?;
                     cut[usize::from(self.lanes().lane_of(asked.slot).0)] = None;
                 }
                 answer => break answer?,
@@ -416,4 +429,11 @@ impl Node {
         });
         read.await
     }
+}
+
+/// Of the forgotten blocks, only the last of each lane is still known, as the parent of the first that is kept.
+fn is_known_ancestor(reader: &Reader, block: BlockRef) -> Result<bool, Error> {
+    let start = || reader.start(reader.lanes().lane_of(block.slot));
+    Ok(reader.rooted(block.slot)?.is_some_and(|info| info.block == block)
+        || reader.has_forgotten(block.slot) && start().is_some_and(|it| it.parent == Some(block)))
 }

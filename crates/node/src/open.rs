@@ -65,6 +65,10 @@ pub(crate) fn open(
     protocol.change_keys(now, tenure.keys());
 
     store.keep_reserve(protocol.cluster().largest_block_bytes());
+    if config.allow_forgetting {
+        store.expect_forgetting();
+        protocol.allow_forgetting();
+    }
     protocol.declare_link(config.link_mbit);
     if let Some(age) = config.max_root_age {
         protocol.set_max_root_age(age);
@@ -115,6 +119,9 @@ fn check_folder(config: &Config, reader: &Reader) -> Result<(), StartError> {
     check_lanes(config, reader.lanes())?;
     if let (Some(before), None) = (reader.needs_archive_before(), &config.history) {
         return Err(StartError::NoArchive(reader.lanes().slot_of(before)));
+    }
+    if config.history.is_some() && !reader.kept_from().is_empty() {
+        return Err(kestrel_store::Error::ForgettingWithArchive.into());
     }
     Ok(())
 }

@@ -76,12 +76,13 @@ pub struct Status {
     /// 10 s. See [`UNSERVED_ADVICE`].
     pub unserved_slot: Option<Slot>,
     /// What looks wrong with the set-up, each with its fix: a member with another wire format, a follower that is
-    /// not allowed, upstreams that are all silent, or a socket that is not where the peers send.
+    /// not allowed, upstreams that are all silent, a socket that is not where the peers send, or peers that have
+    /// forgotten a block which the node needs.
     /// These are for people, and a stranger can cause the first two.
     pub warnings: Vec<String>,
     /// The end of its rooted chain.
     pub root: Option<BlockRef>,
-    /// The first block of its rooted chain, if it joined late and lacks the blocks before that.
+    /// The first block of its rooted chain, if it joined late or has forgotten the blocks before that.
     pub start: Option<BlockRef>,
     /// Its latest connected block.
     pub tip: Option<BlockRef>,
@@ -118,7 +119,7 @@ pub struct Status {
 pub struct LaneStatus {
     /// The end of its rooted chain.
     pub root: Option<BlockRef>,
-    /// Its first rooted block, if the node joined late and lacks the blocks before that.
+    /// Its first rooted block, if the node joined late or has forgotten the blocks before that.
     pub start: Option<BlockRef>,
     /// Its latest connected block.
     pub tip: Option<BlockRef>,

@@ -281,6 +281,7 @@ impl Transport {
     /// Lanes take turns in a replay. A long run of missing slots after a lane's root comes among the live events.
     ///
     /// If `from` is not 0, and the node's start leaves out a rooted block after it, the replay begins with [`Error::BeforeStart`].
+    /// Any replay ends with that error if the node [forgets](crate::Node::forget_before) a block that it has yet to give.
     ///
     /// A replay needs the ledger. A subscriber that falls 4,096 events behind is cut off with [`Error::Lagged`].
     pub async fn subscribe(&self, from: Option<Slot>) -> Result<Subscription, Error> {

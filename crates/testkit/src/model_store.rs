@@ -436,6 +436,10 @@ impl StoreReader for ModelStore {
         self.witnesses.range(..=(until, SetId([u8::MAX; 32]))).next_back().map(|(key, _)| key.0)
     }
 
+    fn is_forgotten(&mut self, slot: Slot) -> bool {
+        self.has_forgotten(slot)
+    }
+
     fn starts(&mut self) -> Vec<BlockInfo> {
         self.lanes().iter().filter_map(|lane| self.start(lane)).collect()
     }

@@ -390,6 +390,12 @@ impl Client {
         self.stub().fill_from(self.request(proto::FillFromRequest { slot: slot.0 })).await.map(drop)
     }
 
+    /// Has the node durably delete the blocks before the final `slot`, but for each lane's root.
+    pub async fn forget_before(&self, slot: Slot) -> Result<(), Status> {
+        let request = self.request(proto::ForgetBeforeRequest { slot: slot.0 });
+        self.stub().forget_before(request).await.map(drop)
+    }
+
     /// Asks the node to get one version from its peers, without rooting it.
     pub async fn fetch(&self, block: BlockRef) -> Result<(), Status> {
         let request =

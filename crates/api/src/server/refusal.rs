@@ -53,7 +53,9 @@ fn code(error: &Error) -> Code {
         ) => Code::FailedPrecondition,
         Error::Epoch(BadCluster::TooManyWaiting) => Code::ResourceExhausted,
         Error::Epoch(_) | Error::BadParts => Code::InvalidArgument,
-        Error::Open(_) | Error::NoLedger | Error::HasLedger => Code::FailedPrecondition,
+        Error::Open(_) | Error::Forget(_) | Error::NoLedger | Error::HasLedger => {
+            Code::FailedPrecondition
+        }
         Error::Takeover(TakeoverError::BadTicket) => Code::InvalidArgument,
         Error::Takeover(TakeoverError::Overtaken(_)) => Code::Aborted,
         Error::Takeover(TakeoverError::Unsaved(..)) => Code::Unavailable,

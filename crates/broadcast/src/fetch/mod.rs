@@ -312,6 +312,13 @@ impl Fetcher {
         Ok(())
     }
 
+    /// Notes that `from` has forgotten the slot that it was asked about.
+    pub fn got_forgotten(&mut self, from: ValidatorIndex, nonce: Nonce) -> Result<(), DropReason> {
+        let key = self.requests.asked(from, nonce).ok_or(DropReason::Unsolicited)?;
+        self.requests.search.note_forgotten(key.slot());
+        Ok(())
+    }
+
     /// Notes a round trip to `peer` that a status request measured, for choosing whom to ask.
     pub fn timed(&mut self, peer: ValidatorIndex, round_trip: Duration) {
         self.requests.peers.answered(peer, round_trip);

@@ -68,6 +68,8 @@ pub struct Search {
     turns: [RateLimiter; 4],
     needs_upstreams_until: Time,
     stall: Option<Stall>,
+    /// The slot of the latest stall that a peer has said it has forgotten.
+    forgotten: Option<Slot>,
 }
 
 impl Search {
@@ -140,6 +142,15 @@ impl Search {
     /// The slot of a named block that nobody has sent for a long time.
     pub fn unserved(&self, now: Time) -> Option<Slot> {
         self.stall_longer_than(now, TELL_AFTER).map(|stall| stall.slot)
+    }
+
+    pub(super) fn note_forgotten(&mut self, slot: Slot) {
+        self.forgotten = self.stall.map(|it| it.slot).filter(|&it| it == slot).or(self.forgotten);
+    }
+
+    /// That slot, if a peer has said that it has forgotten it.
+    pub fn forgotten_by_peers(&self, now: Time) -> Option<Slot> {
+        self.unserved(now).filter(|&slot| self.forgotten == Some(slot))
     }
 
     pub(super) fn forget_peer(&mut self, peer: ValidatorIndex) {

@@ -25,6 +25,11 @@ pub trait BlockSource {
 
     /// The completed blocks of a slot.
     fn blocks(&mut self, slot: Slot) -> Vec<BlockId>;
+
+    /// Whether the slot's blocks were deleted on purpose, and will never be back (D11).
+    fn has_forgotten(&mut self, _slot: Slot) -> bool {
+        false
+    }
 }
 
 /// Leave to make one read for a peer. Their number is bounded, so each must go back to the
@@ -107,6 +112,10 @@ impl Asked {
                 parts.map(|part| Message::Headers(nonce, part.into()).encode()).collect()
             }
         };
+        if bodies.is_empty() && source.has_forgotten(slot) {
+            let answers = [Message::Forgotten(nonce), Message::Nothing(nonce)];
+            return self.reply(answers.iter().map(Message::encode).collect(), None);
+        }
         self.reply(bodies, None)
     }
 

@@ -288,6 +288,10 @@ fn asking_for_a_relay_map_again_and_again_gets_few_answers() {
 struct CountingDisk<'a>(&'a mut Disk, BTreeSet<Slot>);
 
 impl StoreReader for CountingDisk<'_> {
+    fn is_forgotten(&mut self, slot: Slot) -> bool {
+        self.0.is_forgotten(slot)
+    }
+
     fn starts(&mut self) -> Vec<kestrel_protocol::BlockInfo> {
         self.0.starts()
     }

@@ -7,6 +7,7 @@ mod expect_slot;
 mod export;
 mod fill;
 mod first_wave;
+mod forget;
 mod forks;
 mod get;
 mod messages;
@@ -52,6 +53,7 @@ pub enum Command {
     Forks(forks::Args),
     SetRoot(set_root::Args),
     Fill(fill::Args),
+    Forget(forget::Args),
     AddEpoch(add_epoch::Args),
     Proofs(proofs::Args),
     SendVote(votes::SendArgs),
@@ -77,6 +79,7 @@ pub async fn run(command: Command) -> Outcome {
         Command::Forks(args) => forks::run(args).await,
         Command::SetRoot(args) => set_root::run(args).await,
         Command::Fill(args) => fill::run(args).await,
+        Command::Forget(args) => forget::run(args).await,
         Command::AddEpoch(args) => add_epoch::run(args).await,
         Command::Proofs(args) => proofs::run(args).await,
         Command::SendVote(args) => votes::send(args).await,

@@ -4,6 +4,7 @@
 pub mod bulk_queue;
 pub mod deadlines;
 pub mod finality;
+pub mod forgetting;
 pub mod forks;
 pub mod lineage;
 pub mod orphans;

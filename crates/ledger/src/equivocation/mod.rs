@@ -404,6 +404,12 @@ impl Equivocations {
         self.write_next(out);
     }
 
+    /// Has the store note the leaders of the proofs before this slot that have yet to go to it. Their rooted blocks will be gone.
+    pub fn note_leaders_of_unwritten(&mut self, before: Slot) {
+        let unwritten = self.waiting.iter().chain(&self.failed).map(accusation);
+        self.unnoted.extend(unwritten.filter(|it| it.0 < before && !self.unconfirmed.contains(it)));
+    }
+
     /// Sets aside a stored proof that the store has found damaged, so that it is adopted again (E3).
     pub fn note_damaged(&mut self, accusation: Accusation) {
         if self.holds(accusation) && !self.untold.contains(&accusation) {

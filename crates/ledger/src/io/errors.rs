@@ -88,6 +88,23 @@ impl RootError {
     }
 }
 
+/// Why a node does not forget the blocks before a slot. These are true slots.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it all")]
+#[non_exhaustive]
+pub enum ForgetError {
+    #[error(
+        "this node keeps its whole history; to let it forget blocks, its operator must set `allow_forgetting = true` \
+         in its config, and restart it"
+    )]
+    NotAllowed,
+    #[error(
+        "only the blocks before a final slot can be forgotten, and slot {slot} is not final here: {}",
+        root.map_or("the node has no root".into(), |it| format!("the root is in slot {it}"))
+    )]
+    NotFinal { slot: Slot, root: Option<Slot> },
+}
+
 /// Why a node is not ready.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it all")]

@@ -11,8 +11,8 @@ use kestrel_link::wire::message::Message;
 use kestrel_link::wire::packet::Body;
 use kestrel_link::wire::shown::Shown;
 use kestrel_shred::{
-    BlockId, BlockRef, EquivocationProof, Half, PublicKey, Set, SetId, Shred, SignedHeader, Slot,
-    Witness,
+    BlockId, BlockInfo, BlockRef, EquivocationProof, Half, PublicKey, Set, SetId, Shred,
+    SignedHeader, Slot, Witness,
 };
 
 use crate::equivocation::Accusation;
@@ -61,6 +61,8 @@ pub enum Lookup {
     LastWitnessed(Slot),
     /// The highest header of any stored version of this block's slot, other than this block (E4).
     Rival(BlockRef),
+    /// Where the rooted chains begin (D11).
+    Starts,
 }
 
 /// What a [`Query`] found.
@@ -90,6 +92,7 @@ pub enum Found {
     Review(Option<(EquivocationProof, StoredLeader)>),
     Versions(Comparison),
     LastWitnessed(Option<Slot>),
+    Starts(Vec<BlockInfo>),
 }
 
 impl From<Asked> for Query {
@@ -143,6 +146,7 @@ impl Query {
             | Lookup::Weak(_)
             | Lookup::Review(..)
             | Lookup::Versions(..)
+            | Lookup::Starts
             | Lookup::LastWitnessed(_) => None,
         }
     }
@@ -243,6 +247,7 @@ impl Lookup {
                 Found::Versions(Comparison { is_with_archive: true, ..comparison })
             }
             Lookup::LastWitnessed(until) => Found::LastWitnessed(store.last_witnessed(until)),
+            Lookup::Starts => Found::Starts(store.starts()),
             Lookup::Rival(block) => {
                 let run_ends =
                     SlotEvidence::read(store, compute, block.slot, Vec::new()).compare().run_ends;
@@ -266,5 +271,9 @@ impl BlockSource for dyn StoreReader + '_ {
 
     fn blocks(&mut self, slot: Slot) -> Vec<BlockId> {
         StoreReader::blocks(self, slot)
+    }
+
+    fn has_forgotten(&mut self, slot: Slot) -> bool {
+        self.is_forgotten(slot)
     }
 }

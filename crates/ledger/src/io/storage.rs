@@ -262,6 +262,9 @@ pub trait StoreReader {
     /// The latest slot up to `until` that has a witness.
     fn last_witnessed(&mut self, until: Slot) -> Option<Slot>;
 
+    /// Whether [`Write::Forget`] has taken effect in this slot.
+    fn is_forgotten(&mut self, slot: Slot) -> bool;
+
     /// The first block of each rooted chain, unless its parent is genesis.
     fn starts(&mut self) -> Vec<BlockInfo>;
 

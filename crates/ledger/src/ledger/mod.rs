@@ -5,6 +5,7 @@ mod on_clock;
 mod on_cut;
 mod on_evidence;
 mod on_fill;
+mod on_forget;
 mod on_leaders;
 mod on_message;
 mod on_output;
@@ -28,6 +29,7 @@ use kestrel_shred::{BlockId, BlockInfo, BlockRef, Lane, PerLane, PublicKey, Slot
 
 use crate::chain::deadlines::Deadlines;
 use crate::chain::finality::Finality;
+use crate::chain::forgetting::Forgetting;
 use crate::chain::forks::{Forks, Trace};
 use crate::chain::orphans::Orphans;
 use crate::chain::records::Records;
@@ -76,6 +78,7 @@ pub struct Ledger {
     orphans: Orphans,
     finality: Finality,
     records: Records,
+    forgetting: Forgetting,
     /// By how many held blocks the store is extending each chain backwards.
     extensions: PerLane<usize>,
     equivocations: Equivocations,
@@ -126,6 +129,7 @@ impl Ledger {
             orphans: Orphans::default(),
             finality: Finality::new(link.env.lanes()),
             records: Records::new(&recovered),
+            forgetting: Forgetting::default(),
             extensions: PerLane::new(link.env.lanes(), |_| 0),
             equivocations: Equivocations::default(),
             versions: Versions::new(take(&mut recovered.witnessed)),

@@ -8,6 +8,7 @@ use kestrel_broadcast::fetch::Trust;
 use kestrel_link::Link;
 use kestrel_shred::{BlockInfo, BlockRef, Lane, Slot};
 
+use crate::chain::forks::LaneForks;
 use crate::io::storage::Write;
 use crate::ledger::Ledger;
 use crate::sync::wants::Reason;
@@ -46,21 +47,25 @@ impl Ledger {
                 self.out.write(Write::Extend(info.block));
             }
         }
-        if forks.parent_of_start().is_some_and(|it| it.slot >= self.first_to_fill(link)) {
+        let first = self.first_to_fill(link).max(forks.kept_from());
+        if forks.parent_of_start().is_some_and(|it| it.slot >= first) {
             broadcast.fetcher.schedule_round(link.env.now);
         }
     }
 
-    /// The first place that the client wants filled in.
+    /// The first place that the client wants filled in, and that not every lane has forgotten.
     pub(super) fn first_to_fill(&self, link: &Link) -> Slot {
         let from = self.records.instructions.fill_from;
-        from.and_then(|it| link.env.lanes().checked_place(it, Lane(0))).unwrap_or(Slot(u64::MAX))
+        let first = from.and_then(|it| link.env.lanes().checked_place(it, Lane(0)));
+        let kept_from = self.forks.values().map(LaneForks::kept_from).min().unwrap_or_default();
+        first.unwrap_or(Slot(u64::MAX)).max(kept_from)
     }
 
     /// Wants a window of each start's ancestors, as far as the known headers lead.
     pub(super) fn want_blocks_to_fill(&mut self, link: &Link, broadcast: &mut Broadcast) {
         let (env, first) = (&link.env, self.first_to_fill(link));
-        let is_asked = |block: &BlockRef| block.slot >= first;
+        let is_asked =
+            |it: &BlockRef| it.slot >= first && !self.forks[it.slot].has_forgotten(it.slot);
         let parents = self.forks.values().filter_map(|lane| lane.parent_of_start());
         let (parents, mut begun) = (Vec::from_iter(parents.filter(is_asked)), Vec::new());
         let assembly = &broadcast.ingest.assembly;

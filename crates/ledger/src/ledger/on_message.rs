@@ -187,6 +187,7 @@ impl Ledger {
                 proofs.into_iter().for_each(|it| self.equivocations.recall_weak(it))
             }
             Found::Versions(comparison) => self.handle_comparison(link, broadcast, comparison),
+            Found::Starts(starts) => self.handle_starts(link, broadcast, starts),
             Found::LastWitnessed(slot) => self.handle_older_witness(broadcast, slot),
         }
     }

@@ -104,7 +104,8 @@ impl Ledger {
         let is_rationed = (is_old && !was_taken)
             || !(has_taken_place(&link.env, slot) || is_rooted)
             || leader.is_none();
-        let needs_note = !is_rooted && stored.noted != leader && self.may_forget_leaders(link);
+        let stays_rooted = is_rooted && slot >= self.forgetting.before;
+        let needs_note = !stays_rooted && stored.noted != leader && self.may_forget_leaders(link);
         let (Link { env, out, signatures, .. }, equivocations) =
             (&mut *link, &mut self.equivocations);
         if let Err(why) = equivocations.check(env, out, signatures, source, &proof, is_rationed) {

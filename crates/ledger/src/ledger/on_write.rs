@@ -208,7 +208,9 @@ impl Ledger {
             }
             // Whatever a failed discard leaves behind is removed when the store is next opened.
             (Write::Discard(_), _) => {}
-            (Write::Trial(_) | Write::Forget(_), _) => {}
+            (Write::Trial(_), _) => {}
+            (Write::Forget(before), Ok(())) => self.forgot(broadcast, before),
+            (Write::Forget(_), Err(_)) => self.forgetting.conclude(out, false),
         }
     }
 
@@ -243,7 +245,10 @@ impl Ledger {
             return;
         }
         let reason = self.wants.remove(info.block);
-        if self.forks[info.block.slot].parent_of_start() == Some(info.block) {
+        if self.has_forgotten(info.block.slot) {
+            // The store has passed it over.
+            return;
+        } else if self.forks[info.block.slot].parent_of_start() == Some(info.block) {
             return self.filled(link, broadcast, info);
         } else if reason == Some(Reason::Fill) {
             return self.forks[info.block.slot].hold_before_start(info);

@@ -46,6 +46,8 @@ pub enum Message {
     Request(Nonce, Request),
     /// I do not have that, or am too busy. Ask someone else.
     Nothing(Nonce),
+    /// I have forgotten the blocks of that slot. It is only for the asker's operator, and `Nothing` follows.
+    Forgotten(Nonce),
     /// Part of the answer to [`Request::Headers`]. They need no signatures: their hashes are known.
     Headers(Nonce, Vec<Header>),
     /// The answer to [`Request::Status`]: my latest connected block, and how I am set up.
@@ -148,6 +150,7 @@ const NOTHING: u8 = 8;
 const HEADERS: u8 = 9;
 const TIP: u8 = 10;
 const ASK_RELAY_MAP: u8 = 11;
+const FORGOTTEN: u8 = 15;
 const CLOCK: u8 = 13;
 const SHOWN: u8 = 14;
 const FOLLOW: u8 = 20;
@@ -234,6 +237,7 @@ impl Message {
             | Self::Grant(nonce, _)
             | Self::Booked(nonce, _)
             | Self::Nothing(nonce)
+            | Self::Forgotten(nonce)
             | Self::Headers(nonce, ..)
             | Self::Offer(nonce, _)
             | Self::PathEcho(nonce, _)
@@ -342,6 +346,7 @@ impl Message {
                 booked.write_to(&mut out);
                 out
             }
+            Self::Forgotten(nonce) => start(FORGOTTEN, nonce.0),
             Self::Nothing(nonce) => start(NOTHING, nonce.0),
             Self::Request(nonce, request) => request.encode(*nonce),
             Self::RelayMap(part) => {
@@ -428,6 +433,7 @@ impl Message {
             }
             STATUS => Self::Status(Status::read(Slot(word), rest)?),
             SHOWN => Self::Shown(Shown::read(word, take(rest))?),
+            FORGOTTEN => Self::Forgotten(nonce),
             NOTHING => Self::Nothing(nonce),
             CLOCK => Self::Clock(
                 nonce,

@@ -136,7 +136,8 @@ impl BlockReader {
     /// # Errors
     /// [`Error::Damaged`] if a part is damaged on disk; the node then fetches the block again.
     /// [`Error::ArchiveDown`] if the part is in an archive that cannot be read now.
-    /// [`Error::NotFound`] or [`Error::NotYetKnown`] if the block is pruned during the read. After
+    /// [`Error::NotFound`] or [`Error::NotYetKnown`] if the block is pruned during the read, and
+    /// [`Error::BeforeStart`] if it is forgotten. After
     /// an error, every later call returns the same error.
     pub async fn next(&mut self) -> Result<Option<Bytes>, Error> {
         Ok(self.next_set().await?.map(|set| set.data().clone()))
@@ -247,10 +248,12 @@ fn find(
     id: Option<BlockId>,
     Standing { voided, signer, .. }: &Standing,
 ) -> Result<(BlockInfo, Option<BlockSets>, bool), Error> {
-    // This is asked first, since a block that is absent below may be filled in just afterwards.
-    let later_start = reader
-        .start(reader.lanes().lane_of(slot))
-        .filter(|start| start.parent.is_some_and(|it| slot <= it.slot));
+    // This is asked twice: a block that is absent below may be filled in just afterwards, or have just been forgotten.
+    let start_after = || {
+        let start = reader.start(reader.lanes().lane_of(slot));
+        start.filter(|start| start.parent.is_some_and(|it| slot <= it.slot))
+    };
+    let later_start = start_after();
     let rooted = reader.rooted(slot)?.map(|info| info.block);
     let mut held = reader.blocks_at(slot)?;
     held.retain(|info| !voided.contains(&info.block));
@@ -259,7 +262,9 @@ fn find(
         held.retain(|info| info.block.id == id);
     }
     // Any block before the start may be a loser, so it is returned only to a caller who names it.
-    if let Some(start) = later_start.filter(|_| id.is_none() || held.is_empty()) {
+    if let Some(start) =
+        later_start.or_else(start_after).filter(|_| id.is_none() || held.is_empty())
+    {
         return Err(Error::BeforeStart { slot, start: start.block });
     }
     match held[..] {

@@ -104,6 +104,8 @@ pub(crate) enum LedgerCommand {
     AwaitProposal(BlockRef, Replier<bool>),
     /// Answered when the request is on disk.
     FillFrom(Slot, Replier<()>),
+    /// Answered when the store has done it, or has failed to.
+    ForgetBefore(Slot, Replier<()>),
     GetForks(Lane, Replier<Forks>),
     Term(crate::takeover::TermCommand),
     SetFeedPolicy(FeedPolicy, Replier<()>),

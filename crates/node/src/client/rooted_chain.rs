@@ -49,6 +49,11 @@ impl RootedChain {
                 }
                 Ok(_) | Err(Error::Forgotten(_)) => {}
                 Err(Error::Lagged) => self.events = None,
+                // The subscription itself would go on after the gap.
+                Err(gap @ Error::BeforeStart { .. }) => {
+                    self.events = None;
+                    return Err(gap);
+                }
                 Err(error) => return Err(error),
             }
         }

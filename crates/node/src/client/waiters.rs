@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use kestrel_protocol::{Event, Protocol, PublishError, Time};
+use kestrel_protocol::{Event, ForgetCall, Protocol, PublishError, Time};
 use kestrel_shred::{BlockRef, Lanes, Slot};
 
 use crate::client::open_calls::OpenCalls;
@@ -23,6 +23,8 @@ pub(crate) enum Awaited {
     EpochSaved(Slot, Slot),
     /// The client's instructions are on disk.
     InstructionsSaved,
+    /// This call to forget has ended. A disk fault does not end it, since it may be what frees the disk.
+    Forgotten(ForgetCall),
     /// The block is complete, or can no longer be rooted.
     Block(BlockRef),
 }
@@ -167,6 +169,11 @@ impl Waiters {
                 Awaited::InstructionsSaved => (protocol.has_saved_instructions(), true),
                 Awaited::EpochSaved(first, last) => (!protocol.is_saving_epoch(first..=last), true),
                 Awaited::Rooted(_) => (false, true),
+                Awaited::Forgotten(call) => {
+                    let is_saved = protocol.has_forgotten_for(call)?;
+                    let fault = || Error::DiskFault(self.failed_write.clone());
+                    return Some(is_saved.then_some(()).ok_or_else(fault));
+                }
             };
             let failure = (awaits_write && has_disk_fault)
                 .then(|| Err(Error::DiskFault(self.failed_write.clone())));

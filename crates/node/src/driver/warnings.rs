@@ -1,5 +1,5 @@
-//! Faults in the set-up that would otherwise show only as silence: another wire format, a feed that is not allowed, and a
-//! socket that is not where the peers send.
+//! Faults in the set-up that would otherwise show only as silence: another wire format, a feed that is not allowed, a
+//! socket that is not where the peers send, and peers that have forgotten a block which the node needs.
 //!
 //! The evidence can be forged or replayed, so it is only told to the operator, and decides nothing.
 
@@ -29,6 +29,7 @@ enum Fault {
     RefusedFollower,
     SilentUpstreams,
     OtherAddress,
+    ForgottenByPeers,
     KeeperFile,
 }
 
@@ -135,6 +136,31 @@ impl Warnings {
             Some(advice) => warning.raise(now, format!("no member is heard: {advice}")),
             None => warning.ends = now,
         }
+    }
+
+    pub(super) fn note_forgotten_blocks(&mut self, now: Time, protocol: &Protocol) {
+        let Some(warning) = self.if_due(now, Fault::ForgottenByPeers) else { return };
+        let Some(slot) = protocol.slot_forgotten_by_peers(now) else {
+            warning.ends = now;
+            return;
+        };
+        let lanes = protocol.cluster().lanes();
+        let lane = lanes.lane_of(slot);
+        let otherwise = match protocol.root_of(lane) {
+            Some(root) if slot <= root.slot => {
+                "do without it, by filling in from a later slot (`kestrel fill`) or forgetting it too (`kestrel forget`)"
+            }
+            Some(_) => {
+                "start on a new data folder (`kestrel format`) from a recent final block ([start], or StartFrom)"
+            }
+            None => "start from a recent final block ([start], or StartFrom)",
+        };
+        let text = format!(
+            "the node needs the block of slot {}, which its peers have forgotten; give it an upstream that \
+             still has the block, or {otherwise}",
+            lanes.show(slot)
+        );
+        warning.raise(now, text);
     }
 
     pub(super) fn note_upstreams(&mut self, now: Time, protocol: &Protocol) {

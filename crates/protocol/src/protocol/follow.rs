@@ -126,6 +126,11 @@ impl Protocol {
         self.broadcast.fetcher.search().unserved(now)
     }
 
+    /// The same slot, if a peer has said that it has forgotten its blocks (D11).
+    pub fn slot_forgotten_by_peers(&self, now: Time) -> Option<Slot> {
+        self.broadcast.fetcher.search().forgotten_by_peers(now)
+    }
+
     /// The next greeting to send, and where to. Drain these along with
     /// [`poll_transmit`](Self::poll_transmit), and send them first.
     pub fn poll_greeting(&mut self) -> Option<(SocketAddr, Greeting)> {

@@ -1,6 +1,8 @@
 //! The calls that name a block or a cut. The ledger answers them.
 
+use kestrel_ledger::ForgetCall;
 use kestrel_ledger::Naming;
+use kestrel_ledger::io::errors::ForgetError;
 use kestrel_ledger::io::errors::{RootError, RootStatus};
 use kestrel_link::time::Time;
 use kestrel_shred::{BlockInfo, BlockRef, Lane, Slot};
@@ -81,6 +83,27 @@ impl Protocol {
         self.advance_to(now);
         self.ledger.fill_from(&self.link, &mut self.broadcast, slot);
         self.take_outputs();
+    }
+
+    /// Lets [`forget_before`](Self::forget_before) succeed.
+    pub fn allow_forgetting(&mut self) {
+        self.ledger.allow_forgetting();
+    }
+
+    /// Forgets the blocks of the true slots before `slot`, but for each lane's root (D11).
+    pub fn forget_before(&mut self, now: Time, slot: Slot) -> Result<ForgetCall, ForgetError> {
+        self.advance_to(now);
+        self.ledger.forget_before(&self.link, slot)
+    }
+
+    /// Whether the store has durably done what such a call has asked; `None` until that is known.
+    pub fn has_forgotten_for(&self, call: ForgetCall) -> Option<bool> {
+        self.ledger.has_forgotten_for(call)
+    }
+
+    /// Whether the blocks of this place are forgotten.
+    pub fn has_forgotten(&self, slot: Slot) -> bool {
+        self.ledger.has_forgotten(slot)
     }
 
     /// The first block of lane 0's rooted chain; `None` if the node has the chain from genesis.

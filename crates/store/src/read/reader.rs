@@ -147,7 +147,8 @@ impl Reader {
         }
     }
 
-    pub(crate) fn has_forgotten(&self, slot: Slot) -> bool {
+    /// Whether the blocks of this slot are forgotten.
+    pub fn has_forgotten(&self, slot: Slot) -> bool {
         self.shared.state.lock().forgotten.has_slot(slot)
     }
 
@@ -424,6 +425,10 @@ impl StoreReader for Reader {
             }
             until = Slot(slot.0.checked_sub(1)?);
         }
+    }
+
+    fn is_forgotten(&mut self, slot: Slot) -> bool {
+        self.has_forgotten(slot)
     }
 
     fn starts(&mut self) -> Vec<BlockInfo> {

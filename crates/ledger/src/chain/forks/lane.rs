@@ -46,6 +46,8 @@ pub struct LaneForks {
     remembered_roots: usize,
     /// The first block of the rooted chain, unless its parent is genesis.
     start: Option<BlockInfo>,
+    /// The earlier slots are forgotten (D11).
+    kept_from: Slot,
     /// The held blocks that are too early to be judged. Once there is a root, only its ancestors are added.
     before_start: BTreeMap<BlockRef, BlockInfo>,
     /// The block that consensus has named as this node's first root, until it is durably rooted.
@@ -73,6 +75,7 @@ impl LaneForks {
             rooted: recovered.recently_rooted.iter().filter(own).copied().collect(),
             remembered_roots: Recovered::recently_rooted_per_lane(lanes),
             start: recovered.starts.iter().find(own).copied(),
+            kept_from: recovered.kept_from.get(usize::from(lane.0)).copied().unwrap_or_default(),
             before_start: BTreeMap::new(),
             awaited_start: None,
         }
@@ -144,6 +147,30 @@ impl LaneForks {
             Vec::from_iter(self.before_start.split_off(&first_of(self.first_slot())).into_keys());
         self.losers.extend(&losers);
         losers
+    }
+
+    pub fn kept_from(&self) -> Slot {
+        self.kept_from
+    }
+
+    pub fn has_forgotten(&self, slot: Slot) -> bool {
+        slot < self.kept_from
+    }
+
+    /// Forgets the blocks before `slot` and before the root, as the store has.
+    pub fn forget_before(&mut self, slot: Slot) {
+        let Some(root) = self.root else { return };
+        self.kept_from = self.kept_from.max(slot.min(root.slot));
+        self.before_start = self.before_start.split_off(&first_of(self.kept_from));
+        self.rooted.drain(..self.rooted.partition_point(|it| it.block.slot < self.kept_from));
+    }
+
+    /// Takes the store's `first` block for the start, if the one that was is forgotten.
+    pub fn begin_after_forgotten(&mut self, first: BlockInfo) {
+        let is_after_gap = first.parent.is_some_and(|parent| self.has_forgotten(parent.slot));
+        if is_after_gap && self.start.is_none_or(|it| self.has_forgotten(it.block.slot)) {
+            self.start = Some(first);
+        }
     }
 
     /// Whether the root has reached `slot`, so that no further block of it can matter.
@@ -249,9 +276,10 @@ impl LaneForks {
     }
 
     /// Whether the store should go on holding `block`, which it is known to have held lately. Such
-    /// a block at or below the root is on the rooted chain, unless it is a remembered loser.
+    /// a block at or below the root is on the rooted chain, unless it is a remembered loser or is forgotten.
     pub fn keeps(&self, block: BlockRef) -> bool {
-        self.holds(block) || (self.is_final(block.slot) && !self.losers.contains(&block))
+        let is_past = self.is_final(block.slot) && !self.has_forgotten(block.slot);
+        self.holds(block) || (is_past && !self.losers.contains(&block))
     }
 
     /// How many versions of `slot` are held.

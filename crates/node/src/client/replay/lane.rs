@@ -52,6 +52,8 @@ pub(crate) struct Snapshot {
     pub(super) lane: Lane,
     /// The slot that the subscriber asked for.
     from: Slot,
+    /// It is owed the rooted blocks from this slot on.
+    owed_from: Slot,
     page_len: usize,
     forks: Forks,
     schedule: Schedule,
@@ -135,6 +137,7 @@ impl Snapshot {
             self.cluster.lanes().slot_of(Slot(self.from.0.saturating_sub(self.judged.start.0)));
         let mut earlier = reader.lane_chain(self.judged.start, before.0 as usize)?;
         earlier.retain(|info| info.block.slot < self.from);
+        let forgotten_until = self.forgotten_until(reader, first)?;
         let mut proofs = reader.proofs();
         proofs.retain(|&(slot, _)| self.is_in_lane(slot));
         let proven = proofs.chunk_by(|a, b| a.0 == b.0).map(|proofs| proofs[0].0);
@@ -162,7 +165,9 @@ impl Snapshot {
             told.extend(fork_events(fork).filter(|_| fork.info.block.slot >= self.from));
         }
         events.extend(earlier.iter().map(|info| (info.block.slot, Vec::new())));
-        for slot in judged.into_iter().filter(|slot| !self.undecided.contains(slot)) {
+        let is_missing =
+            |&slot: &Slot| !self.undecided.contains(&slot) && Some(slot) > forgotten_until;
+        for slot in judged.into_iter().filter(is_missing) {
             events.entry(slot).or_insert_with(|| vec![Event::Missing(slot)]);
         }
         let mut damaged = Vec::new();
@@ -182,6 +187,19 @@ impl Snapshot {
         events.sort_by_key(|&(slot, _)| (slot >= self.judged.start, slot != self.from));
         let events = self.unremembered(events.into_iter().flat_map(|(_, events)| events).collect());
         Ok(Page { events, damaged, next })
+    }
+
+    /// The last slot that was rooted at the snapshot, and has been forgotten since. It fails if the subscriber is owed a
+    /// block from `first` up to that. Ask this after reading the chain.
+    fn forgotten_until(&self, reader: &Reader, first: Slot) -> Result<Option<Slot>, Error> {
+        let Some((start, root)) = reader.start(self.lane).zip(self.forks.root) else {
+            return Ok(None);
+        };
+        let last = start.parent.map(|parent| parent.slot.min(root.slot));
+        match first.max(self.owed_from) {
+            slot if Some(slot) <= last => Err(Error::BeforeStart { slot, start: start.block }),
+            _ => Ok(last),
+        }
     }
 
     /// What has been pruned or voided since the subscriber's root, and is not remembered. A block that was
@@ -325,7 +343,11 @@ impl Replay {
     ) -> Self {
         let Source { protocol, now, reads, .. } = *source;
         let lane = protocol.cluster().lanes().lane_of(from);
-        let start = protocol.start_of(lane).filter(|it| resume.has_gap_before(it));
+        // Only a subscriber from slot 0 is content without the blocks that are forgotten.
+        let has_followed = resume.has_followed
+            || protocol.has_forgotten(from) && protocol.cluster().lanes().slot_of(from) > Slot(0);
+        let start = protocol.start_of(lane);
+        let start = start.filter(|it| Resume { has_followed, ..resume }.has_gap_before(it));
         let lack = start.map(|it| Error::BeforeStart { slot: from, start: it.block });
         // A node that joined late knows nothing of the slots before its start. A start that is still
         // awaited may be replaced by an earlier one, so the blocks before it are replayed.
@@ -348,6 +370,7 @@ impl Replay {
         let snapshot = Arc::new(Snapshot {
             lane,
             from,
+            owed_from: if resume.has_passed(from) { from.next() } else { from },
             page_len: SMALLEST_PAGE.max(PAGE / source.replays),
             verdicts,
             forks,
@@ -477,6 +500,7 @@ mod tests {
         let snapshot = Snapshot {
             lane: Lane(0),
             from: Slot(0),
+            owed_from: Slot(0),
             forks: Forks { root: None, blocks: forks },
             schedule: cluster.schedule().clone(),
             judged: Slot(0)..Slot(0),
