@@ -1,5 +1,7 @@
 //! Whole nodes in virtual time, one of which has trouble with its disk or its archive.
 
+mod forgetting;
+
 use std::io;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
@@ -785,6 +787,8 @@ struct Net {
     block_bytes: usize,
     /// The troubled node's limit, as of its next start. Without one it has no archive.
     limit_bytes: Option<u64>,
+    /// Whether a node may forget blocks, as of its next start.
+    may_forget: bool,
     /// How long each step of its archiver takes.
     archive_step: Duration,
     now: Time,
@@ -827,6 +831,7 @@ impl Net {
             is_cut_off: false,
             block_bytes,
             limit_bytes: Some(LIMIT_BYTES),
+            may_forget: false,
             archive_step: Duration::ZERO,
             now: BEGINNING,
             origin: Instant::now(),
@@ -854,6 +859,7 @@ impl Net {
             config.history =
                 self.limit_bytes.map(|local_limit_bytes| History { archive, local_limit_bytes });
         }
+        config.allow_forgetting = self.may_forget;
         // This is refused unless the disk is new.
         _ = Node::format(&config);
         let (compute, now) = (Arc::new(Uncached), self.now);

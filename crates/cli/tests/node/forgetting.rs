@@ -1,0 +1,57 @@
+//! Forgetting history through the command, and so through gRPC.
+
+use std::os::unix::fs::MetadataExt;
+
+use kestrel_api::Code;
+use kestrel_node::Slot;
+use rustix::process::Signal;
+
+use crate::devnet::{Devnet, eventually, random_bytes, read};
+
+#[tokio::test]
+async fn a_node_that_may_forget_gives_its_space_back_and_survives_a_kill_and_a_recovery() {
+    let (mut net, clients) = Devnet::with_options(1, "--nodes 1 --consensus-slots").launch().await;
+    let (node, bytes, mut chain) = (&clients[0], random_bytes(2_000_000), Vec::new());
+    let key = node.status().await.unwrap().key;
+    node.allow_signing_from(Slot(0)).await.unwrap();
+    let mut slots = (1..).map(Slot);
+    while chain.len() < 20 {
+        let slot = slots.next().unwrap();
+        node.open_slot(slot, key).await.unwrap();
+        // A busy machine can spoil a slot.
+        chain.extend(node.publish(slot, chain.last().copied(), bytes.clone()).await);
+    }
+    node.set_root(chain[19]).await.unwrap();
+    let forget = format!("forget --before {}", chain[18].slot);
+    net.at(0, &forget).says(1, "allow_forgetting");
+
+    net.signal(0, Signal::TERM);
+    let config = net.text("node-0/node.toml");
+    net.write("node-0/node.toml", format!("allow_forgetting = true\n{config}"));
+    net.start(0);
+    net.up(0).await;
+    net.at(0, &format!("forget --before {}", chain[19].slot.next())).says(1, "not final");
+    let segments = net.path("node-0/data/segments");
+    let space = || {
+        let files = std::fs::read_dir(&segments).unwrap().flatten();
+        files.flat_map(|it| it.metadata()).map(|it| it.blocks() * 512).sum::<u64>()
+    };
+    let before = space();
+    net.at(0, &forget).ok();
+    net.signal(0, Signal::KILL);
+
+    for recovers in [false, true] {
+        if recovers {
+            std::fs::remove_file(net.path("node-0/data/checkpoint")).unwrap();
+            net.run("recover --config node-0/node.toml").ok();
+        }
+        net.start(0);
+        let node = net.up(0).await;
+        assert_eq!(node.status().await.unwrap().start, Some(chain[18]));
+        assert_eq!(node.block(chain[17].slot, None).await.unwrap_err().code(), Code::OutOfRange);
+        assert!(read(&node, chain[18]).await == bytes);
+        eventually(async || (space() + 30_000_000 < before).then_some(())).await;
+        net.signal(0, Signal::TERM);
+        net.run("inspect node-0/data --verify").says(0, "has forgotten");
+    }
+}

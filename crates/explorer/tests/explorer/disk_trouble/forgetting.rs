@@ -1,0 +1,141 @@
+//! Nodes that forget their history (D11).
+
+use kestrel_node::{Event, ForgetError};
+
+use super::*;
+
+/// All the nodes may forget, and have rooted the blocks that are returned.
+fn with_chain(blocks: u64, block_bytes: usize) -> (Net, Node, Vec<BlockRef>) {
+    let mut net = Net::with_blocks_of(ScheduleKind::Consensus, block_bytes);
+    (net.limit_bytes, net.may_forget) = (None, true);
+    net.processes.clear();
+    net.processes = (0..NODES).map(|node| net.start(node)).collect();
+    let leader = net.handles().remove(0);
+    net.call(leader.allow_signing_from(Slot(0))).unwrap();
+    let chain = grow(&mut net, blocks);
+    let node = net.handles().remove(TROUBLED);
+    (net, node, chain)
+}
+
+fn grow(net: &mut Net, blocks: u64) -> Vec<BlockRef> {
+    let one = |_| {
+        net.grow(1, true);
+        net.tip.unwrap()
+    };
+    (0..blocks).map(one).collect()
+}
+
+fn before(block: BlockRef, start: BlockRef) -> Option<Error> {
+    Some(Error::BeforeStart { slot: block.slot, start })
+}
+
+#[test]
+fn nothing_is_forgotten_without_leave_or_beyond_the_root() {
+    let mut net = Net::new(ScheduleKind::Clock);
+    let (chain, node) = (grow(&mut net, 3), net.handles().remove(0));
+    assert_eq!(net.call(node.forget_before(chain[1].slot)), Err(ForgetError::NotAllowed.into()));
+    net.call(node.block_by_id(chain[0].id)).unwrap();
+
+    let (mut net, node, chain) = with_chain(3, 100);
+    let (slot, root) = (chain[2].slot.next(), Some(chain[2].slot));
+    assert_eq!(
+        net.call(node.forget_before(slot)),
+        Err(ForgetError::NotFinal { slot, root }.into())
+    );
+    net.call(node.block_by_id(chain[0].id)).unwrap();
+}
+
+#[test]
+fn every_way_to_a_forgotten_block_ends_before_the_start_and_none_fetches_it() {
+    let (mut net, node, chain) = with_chain(9, 100);
+    let (old, start) = (chain[2], chain[6]);
+    net.call(node.forget_before(start.slot)).unwrap();
+    for _ in 0..2 {
+        let node = net.handles().remove(TROUBLED);
+        net.call(node.fill_from(Slot(0))).unwrap();
+        net.call(node.fetch(chain[5])).unwrap();
+        net.call(node.set_root(chain[5])).unwrap();
+        net.call(node.set_root(chain[8])).unwrap();
+        net.wait(12);
+        let status = net.call(node.status()).unwrap();
+        assert_eq!((status.start, status.unserved_slot), (Some(start), None));
+        assert_eq!(net.call(node.block(old.slot, None)).err(), before(old, start));
+        assert_eq!(net.call(node.await_block(old.id)).err(), before(old, start));
+        assert_eq!(net.call(node.blocks(old.slot, None).unwrap().next()).err(), before(old, start));
+        let mut events = net.call(node.subscribe(Some(old.slot))).unwrap();
+        assert_eq!(net.call(events.next()).err(), before(old, start));
+        let mut rooted = node.rooted_chain(old.slot);
+        (0..2).for_each(|_| assert_eq!(net.call(rooted.next()).err(), before(old, start)));
+        assert_eq!(net.call(node.rooted_chain(Slot(0)).next()), Ok(start));
+        net.restart();
+    }
+}
+
+#[test]
+fn a_range_or_a_replay_that_forgetting_overtakes_fails_and_calls_no_slot_missing() {
+    let (mut net, _, chain) = with_chain(300, 100);
+    // A new process remembers no events, so the replay comes from the disk.
+    net.restart();
+    let (node, start) = (net.handles().remove(TROUBLED), chain[290]);
+    let mut range = node.blocks(chain[0].slot, Some(chain[299].slot)).unwrap();
+    let mut events = net.call(node.subscribe(Some(Slot(0)))).unwrap();
+    net.call(range.next()).unwrap();
+    net.call(events.next()).unwrap();
+    net.call(node.forget_before(start.slot)).unwrap();
+    assert_eq!(net.call(range.next()).err(), before(chain[1], start));
+    let mut last = None;
+    let error = loop {
+        match net.call(events.next()).map(|it| it.event) {
+            Ok(Event::Rooted(block)) => last = Some(block),
+            Ok(event) => assert!(!matches!(event, Event::Missing(_)) && last < Some(start)),
+            Err(error) => break error,
+        }
+    };
+    let next = chain.iter().find(|&&it| Some(it) > last).unwrap();
+    assert_eq!(Some(error), before(*next, start));
+}
+
+#[test]
+fn a_block_that_is_forgotten_while_it_is_read_ends_with_an_error() {
+    let (mut net, node, chain) = with_chain(3, 400_000);
+    net.wait(2);
+    let mut reader = net.call(node.block_by_id(chain[0].id)).unwrap();
+    net.call(reader.next_without_reading_ahead()).unwrap();
+    net.call(node.forget_before(chain[2].slot)).unwrap();
+    assert_eq!(net.call(reader.read_to_end()).err(), before(chain[0], chain[2]));
+    assert_eq!(net.call(node.stats()).unwrap().disk.damaged_blocks, 0);
+}
+
+#[test]
+fn a_node_whose_disk_is_full_forgets_and_then_catches_up() {
+    let (mut net, node, chain) = with_chain(40, BLOCK_BYTES);
+    let used = net.disk().machine().image.bytes_under(Path::new("/data"));
+    net.disk().machine().capacity = Some(used);
+    net.grow(15, true);
+    assert!(net.call(node.status()).unwrap().disk_fault && net.root_of(TROUBLED) < net.tip);
+    net.call(node.forget_before(chain[35].slot)).unwrap();
+    net.grow(5, true);
+    net.wait(5);
+    assert_eq!(net.root_of(TROUBLED), net.tip, "{}", net.describe());
+    assert!(!net.call(node.status()).unwrap().disk_fault);
+}
+
+#[test]
+fn a_node_that_needs_a_block_says_so_once_all_its_peers_have_forgotten_it() {
+    for forgetting in [1, 2] {
+        let (mut net, node, _) = with_chain(2, 100);
+        net.is_cut_off = true;
+        let missed = grow(&mut net, 40);
+        for peer in &net.handles()[..forgetting] {
+            net.call(peer.forget_before(missed[30].slot)).unwrap();
+        }
+        net.wait(10);
+        net.is_cut_off = false;
+        net.wait(20);
+        let warnings = net.call(node.status()).unwrap().warnings.concat();
+        let says_so =
+            warnings.contains("peers have forgotten") && warnings.contains("new data folder");
+        let has_caught_up = net.root_of(TROUBLED) == net.tip;
+        assert_eq!([says_so, has_caught_up], [forgetting == 2, forgetting == 1], "{warnings}");
+    }
+}
