@@ -31,6 +31,10 @@ pub const SEEDS_WITH_LANES: u64 = 1 << 33;
 /// do not seem full, so each cut must still be saved at once.
 pub const SEEDS_WITH_LAG: u64 = 1 << 34;
 
+/// In the seeds that have this bit, clients call for forgetting, and the nodes other than the keeper that have no
+/// archive allow it.
+pub const SEEDS_WITH_FORGETTING: u64 = 1 << 40;
+
 /// A sparse slot is a height shifted by this much, plus a round.
 pub const ROUND_BITS: u32 = 16;
 
@@ -123,8 +127,8 @@ impl Plan {
             clusters.push(next.expect("the epoch is valid"));
         }
 
-        let archiving = (0..nodes).map(|_| {
-            rng.bool().then(|| Archiving {
+        let archiving = (0..nodes).map(|node| {
+            (rng.bool() && !(seed & SEEDS_WITH_FORGETTING != 0 && node == 1)).then(|| Archiving {
                 archive: rng.usize(..2),
                 limit_bytes: rng.u64(12..30) * SLOT_FILE_BYTES,
                 is_disk_small: rng.u8(..3) == 0,
@@ -152,6 +156,14 @@ impl Plan {
     /// Whether the nodes hand their costly work to other threads, as real ones do under load.
     pub fn hands_out_jobs(&self) -> bool {
         self.seed & SEEDS_WITH_JOBS != 0
+    }
+
+    pub fn has_forgetting(&self) -> bool {
+        self.seed & SEEDS_WITH_FORGETTING != 0
+    }
+
+    pub fn may_forget(&self, node: usize) -> bool {
+        self.has_forgetting() && node != KEEPER && self.archiving[node].is_none()
     }
 
     pub fn rogue(&self) -> usize {

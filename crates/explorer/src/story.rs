@@ -62,6 +62,10 @@ pub struct Counts {
     pub starts: u64,
     /// The local copies that were removed in favour of an archive.
     pub moves: u64,
+    /// The confirmed calls to forget.
+    pub forgettings: u64,
+    /// The reads of slots that those had covered.
+    pub forgotten_reads: u64,
     /// The signed slots that a node with its clock set back was asked for again, and that only its floor ruled out.
     pub saved_by_floors: u64,
 }
@@ -75,6 +79,8 @@ impl AddAssign for Counts {
         self.delivered += other.delivered;
         self.starts += other.starts;
         self.moves += other.moves;
+        self.forgettings += other.forgettings;
+        self.forgotten_reads += other.forgotten_reads;
         self.saved_by_floors += other.saved_by_floors;
     }
 }

@@ -238,6 +238,11 @@ impl SteppedNode {
         Ok((node, stepped))
     }
 
+    /// Has the store seal a segment at this size, so that a short run has many.
+    pub fn set_segment_bytes(&mut self, bytes: u64) {
+        self.store.set_segment_bytes(bytes);
+    }
+
     /// Has the node hand out jobs from now on, as a real one does only when it is busy.
     pub fn hand_out_jobs(&mut self) {
         self.core.protocol.use_workers(Workers { count: 1, at_any_load: true });

@@ -58,6 +58,11 @@ pub fn run(Args { seeds, seed, full, threads }: Args) -> Outcome {
         "{finalized} blocks were finalized, {moves} were archived, and nodes started {starts} times"
     );
     confirm!("{answers} calls were answered, {blocks_read} of them with a block");
+    if let Counts { forgettings: calls @ 1.., forgotten_reads, .. } = counts {
+        confirm!(
+            "nodes forgot history {calls} times, and were asked for {forgotten_reads} such slots"
+        );
+    }
     confirm!("nodes reported {events} events, and subscribers were given {delivered}");
     confirm!("{failed} of {ran} seeds failed, from seed {seed} on");
     Ok(if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })

@@ -193,6 +193,22 @@ impl Client {
         self.check_whole(|model, now| model.check_fill(now, slot, &answer));
     }
 
+    /// `before` is the first place of a slot.
+    pub async fn forget_before(&self, before: Slot) {
+        let roots = || Vec::from_iter(self.in_each_lane().map(|it| it.model().root_slot()));
+        self.world.nodes[self.me].note(|it| it.stored.forgets_asked.push(before));
+        let (asked_at, call) = (roots(), self.node.forget_before(self.slot_of(before)));
+        let answer = self.call(format!("forget_before {before}"), call).await;
+        self.world.counts().forgettings += u64::from(answer.is_ok());
+        let latest =
+            [&asked_at, &roots()].map(|it| it.iter().flatten().copied().max().unwrap_or_default());
+        for (client, &own) in self.in_each_lane().zip(&asked_at) {
+            client.check(|model, ledger, now| {
+                model.check_forget(ledger, now, before, (latest, own), &answer)
+            });
+        }
+    }
+
     /// Publishes a version, in two pieces with a pause between them.
     pub async fn publish(&self, version: &Version) -> Result<BlockRef, Error> {
         let Version { block, parent, ref bytes, .. } = *version;
@@ -240,6 +256,7 @@ impl Client {
         };
         let answer = self.call(naming.describe(block), call).await;
         let answer = answer.map_err(|error| self.places().error(error));
+        self.world.counts().forgotten_reads += u64::from(before.is_forgotten);
         self.world.counts().blocks_read += u64::from(answer.is_ok());
         self.check(|model, ledger, now| {
             model.check_read(ledger, now, (block.slot, id), (asked_at, &before), &answer)

@@ -100,6 +100,11 @@ async fn change(client: &Client) {
     let (world, plan) = (&client.world, &client.world.plan);
     let Some((block, current)) = any_block(client).zip(world.place(client.lane)) else { return };
     let slot = if world.chance(0.5) { block.slot.min(current) } else { current };
+    if plan.has_forgetting() && world.chance(0.15) {
+        let recent = world.pick(client.ledger().chain.keys().rev().take(12).copied());
+        let before = recent.filter(|_| world.chance(0.8)).unwrap_or(slot);
+        return client.forget_before(plan.slots_after(before, world.draw(0..=1))).await;
+    }
     match world.draw(0..=15) {
         0 | 1 => {
             if let Some(leader) = plan.leader(slot) {

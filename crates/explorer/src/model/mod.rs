@@ -10,6 +10,7 @@
 pub mod calls;
 pub mod cuts;
 pub mod events;
+mod forgetting;
 pub mod ledger;
 pub mod node;
 pub mod places;

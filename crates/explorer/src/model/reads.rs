@@ -29,6 +29,7 @@ pub struct Binding {
     held: Option<BlockRef>,
     lacking_roots: Vec<BlockRef>,
     start_slot: Slot,
+    pub is_forgotten: bool,
 }
 
 /// Checks a piece from `follow_bytes`. `given` has the sets of the stream's earlier pieces.
@@ -66,6 +67,7 @@ impl NodeModel {
                 .find(|&it| id.is_none_or(|id| id == it.id) && self.must_hold(ledger, it)),
             lacking_roots: self.lacking_roots(ledger),
             start_slot: self.start_slot(ledger),
+            is_forgotten: slot < self.stored.kept_from,
         }
     }
 
@@ -78,6 +80,9 @@ impl NodeModel {
         (asked_at, before): (Time, &Binding),
         answer: &Read,
     ) -> Checked {
+        if before.is_forgotten {
+            self.check_forgotten_read(ledger, slot, answer)?;
+        }
         let error = match answer {
             Err(error) => error,
             Ok((info @ BlockInfo { block, .. }, is_rooted, bytes)) => {
@@ -108,7 +113,8 @@ impl NodeModel {
             Error::BeforeStart { .. } => {
                 let starts = self.stored.starts_asked.iter().map(|start| start.slot);
                 let start = starts.fold(before.start_slot.max(after.start_slot), Slot::max);
-                require!(slot < start, "places a slot before its start wrongly", "{error}");
+                let is_true = slot < start || self.may_have_forgotten(slot);
+                require!(is_true, "places a slot before its start wrongly", "{error}");
             }
             Error::Ambiguous(_, ids) => {
                 let exists = |&id| ledger.versions.contains_key(&BlockRef { slot, id });

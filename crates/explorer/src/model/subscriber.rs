@@ -87,7 +87,10 @@ impl Cursor {
             }
             Event::Equivocation(ref proof) => node.check_proof(ledger, proof, true)?,
             Event::UnconfirmedProof(ref proof) => node.check_proof(ledger, proof, false)?,
-            Event::Missing(slot) if slot >= self.start_slot && slot < node.start_slot(ledger) => {}
+            Event::Missing(slot) if slot >= self.start_slot && slot < node.start_slot(ledger) => {
+                let is_true = !self.held.contains(&slot) || node.running.events.contains(event);
+                require!(is_true, "replays a held block as missing", "slot {slot}");
+            }
             Event::Missing(slot) => {
                 node.check_missing(ledger, now, slot)?;
                 let is_true = !self.held.contains(&slot) || node.running.events.contains(event);
@@ -104,6 +107,12 @@ impl Subscriber {
     pub fn skip_roots(&mut self) -> Option<BlockRef> {
         self.first_root = None;
         self.root.take()
+    }
+
+    /// Gives up on all before a start that is after its root, but for the proofs.
+    pub fn skip_to(&mut self, start: BlockRef) {
+        self.held.retain(|block| block.slot >= start.slot);
+        self.skip_roots();
     }
 
     /// Takes in an event, which it may have had before.
@@ -145,7 +154,9 @@ impl Subscriber {
             stored.proofs.difference(&self.proofs).find(|it| !stored.damaged_proofs.contains(it));
         require!(untold.is_none(), "a subscriber misses a proof", "slot {}", untold.unwrap());
 
-        let from = first.slot.max(stored.highest_start);
+        // No slot before the start is reported missing, and forgetting moves the start.
+        let start = stored.first.filter(|_| !stored.forgets_asked.is_empty());
+        let from = first.slot.max(stored.highest_start).max(start.map_or(Slot(0), |it| it.slot));
         let by_clock = (from.0..root.slot.0).map(Slot).take_while(|_| ledger.plan.is_clock());
         let by_clock = by_clock.filter(|&slot| ledger.covers(slot));
         let mut judged = node.running.judged.range(from..).copied().chain(by_clock);

@@ -22,6 +22,9 @@ pub const BLOCKS: &str = "/data/segments";
 /// What a small disk holds, besides one and a half times the limit on its blocks.
 const SMALL_DISK_EXTRA_BYTES: u64 = 450_000;
 
+/// The segments of a node that forgets have a few blocks each.
+const FORGETTING_SEGMENT_BYTES: u64 = 120_000;
+
 /// A signer that does not sign at once, so that its requests wait for their turn among the threads.
 struct OutsideSigner(SecretKey);
 
@@ -76,6 +79,7 @@ impl Machine {
             }
             start => config.start_cut = start,
         }
+        config.allow_forgetting = plan.may_forget(node);
         config.cache_bytes = [0, 30_000][rng.usize(..2)];
         config.history = (self.mount.clone().zip(plan.archiving[node]))
             .map(|(archive, it)| History { archive, local_limit_bytes: it.limit_bytes });
@@ -83,6 +87,9 @@ impl Machine {
             SteppedNode::start(config, rng.u64(..), Arc::new(Uncached), now, WallOffset(0))?;
         if plan.hands_out_jobs() {
             stepped.hand_out_jobs();
+        }
+        if plan.may_forget(node) {
+            stepped.set_segment_bytes(FORGETTING_SEGMENT_BYTES);
         }
         self.process = Some(Process::new(handle, stepped, now));
         Ok(())
