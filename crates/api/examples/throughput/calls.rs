@@ -117,7 +117,7 @@ impl Trial<'_> {
 }
 
 /// Serves `node` on a thread of its own, as `kestrel node` does, and returns where.
-async fn serve(node: Node, address: Address, token: Token) -> Result<Address> {
+pub async fn serve(node: Node, address: Address, token: Token) -> Result<Address> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let options =
         server::Options { listen: vec![address], token: Some(token), ..server::Options::default() };

@@ -65,7 +65,7 @@ async fn holds_chain(node: &Node, cut: &[Option<BlockId>]) -> Result<bool> {
 }
 
 /// Gives every peer a rooted block in each lane of the first `slots`, and returns the tips.
-fn write_chain(network: &Network, slots: u64) -> Result<Vec<Option<BlockId>>> {
+pub fn write_chain(network: &Network, slots: u64) -> Result<Vec<Option<BlockId>>> {
     let (cluster, options) = (&network.cluster, &network.options);
     let open = |index| Ok(Store::open(&network.config(index).data_dir, cluster.id())?.0);
     let mut stores = (0..options.peers).map(open).collect::<Result<Vec<_>>>()?;

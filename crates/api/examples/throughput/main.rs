@@ -7,6 +7,7 @@
 //! ```
 
 mod calls;
+mod forget;
 mod history;
 mod live;
 mod network;
@@ -25,6 +26,10 @@ enum Trial {
     Feed,
     /// A lone node's client publishes and reads blocks, through the library and through gRPC.
     Calls,
+    /// A lone node keeps only the latest `--keep` blocks, and its disk and memory are measured as the chain grows.
+    Forget,
+    /// A lone node forgets a whole chain at once while it makes new blocks, through the library and through gRPC.
+    ForgetAll,
 }
 
 #[derive(Clone, Parser)]
@@ -48,6 +53,9 @@ struct Options {
     /// The validators that hold the chain.
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..100))]
     peers: u8,
+    /// The blocks that `forget` keeps.
+    #[arg(long, default_value_t = 1000)]
+    keep: u64,
     /// Also print each node's counters.
     #[arg(long)]
     counters: bool,
@@ -64,6 +72,8 @@ async fn main() -> Result<()> {
     match options.trial {
         Trial::CatchUp | Trial::Fill => history::measure(&options).await,
         Trial::Feed => live::measure_feed(&options).await,
+        Trial::Forget => forget::measure_level(&options).await,
+        Trial::ForgetAll => forget::measure_call(&options).await,
         Trial::Calls => calls::measure(&options).await,
     }
 }
