@@ -46,6 +46,7 @@ def test_changes_over_tcp_need_the_token(make_cluster):
         (api.SetRoot, pb.SetRootRequest(block=block)),
         (api.StartFrom, pb.StartFromRequest(block=block)),
         (api.FillFrom, pb.FillFromRequest()),
+        (api.ForgetBefore, pb.ForgetBeforeRequest()),
         (api.Fetch, pb.FetchRequest(block=block)),
         (api.AddEpoch, pb.Epoch(first_slot=1000)),
         (api.AwaitBlock, pb.AwaitBlockRequest(id=block.id)),
