@@ -204,10 +204,10 @@ impl Snapshot {
 
     /// What has been pruned or voided since the subscriber's root, and is not remembered. A block that was
     /// still held when the subscription began is left to the live events.
-    fn dropped(&self, reader: &Reader) -> VecDeque<TimedEvent> {
+    fn dropped(&self, reader: &Reader, root: Slot) -> VecDeque<TimedEvent> {
         let was_held =
             |block| self.forks.blocks.binary_search_by_key(&block, |it| it.info.block).is_ok();
-        let dropped = reader.dropped_since(self.from).into_iter();
+        let dropped = reader.dropped_since(root).into_iter();
         let dropped = dropped.filter(|it| it.block().is_none_or(|it| self.is_in_lane(it.slot)));
         self.unremembered(
             dropped.filter(|it| !it.block().is_some_and(was_held)).map(Event::from).collect(),
@@ -381,7 +381,8 @@ impl Replay {
             cluster: protocol.cluster().clone(),
         });
         let shared = snapshot.clone();
-        let dropped = Some(reads.start(move |reader| Ok(shared.dropped(reader))));
+        // The subscriber may have been told of a fork that was dropped before what is now the start.
+        let dropped = Some(reads.start(move |reader| Ok(shared.dropped(reader, resume.from))));
         Self {
             reads: reads.clone(),
             snapshot,
