@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use kestrel_shred::{PerLane, Slot};
+use kestrel_shred::Slot;
 
 use crate::error::Result;
 use crate::forget::pins::{self, BLOCKS_PER_STEP, Pins};
@@ -36,8 +36,6 @@ pub struct Sweeper {
     removed: usize,
     /// What was forgotten when the round began, and the segments that the checkpoint covered. `None` after a failure.
     round: Option<(Vec<Slot>, u32)>,
-    /// The forgotten blocks before these slots have been freed.
-    freed_before: PerLane<Slot>,
     /// Whether a crash or a failure may have left the file of a segment that is gone.
     may_have_leftovers: bool,
     is_busy: bool,
@@ -45,20 +43,9 @@ pub struct Sweeper {
 
 impl Sweeper {
     pub fn new(reader: Reader, writer: WriterLoan) -> Self {
-        let freed_before = PerLane::new(reader.lanes(), |_| Slot(0));
         let (pins, next, removed, round, is_busy) = Default::default();
         let may_have_leftovers = true;
-        Self {
-            reader,
-            writer,
-            pins,
-            next,
-            removed,
-            round,
-            freed_before,
-            may_have_leftovers,
-            is_busy,
-        }
+        Self { reader, writer, pins, next, removed, round, may_have_leftovers, is_busy }
     }
 
     pub fn is_busy(&self) -> bool {
@@ -172,26 +159,25 @@ impl Sweeper {
     }
 
     /// Has the keeper make holes of the next forgotten blocks whose segments stay. Returns whether there may be more.
-    fn free_blocks(&mut self) -> Result<bool> {
+    fn free_blocks(&self) -> Result<bool> {
         let (reader, shared) = (&self.reader, &self.reader.shared);
         let (forgotten, mut has_more) = (shared.state.lock().forgotten.clone(), false);
         for (lane, kept_from) in reader.lanes().iter().zip(forgotten.slots()) {
             let Some(last) = kept_from.0.checked_sub(1).map(Slot) else { continue };
-            let (first, want) = (self.freed_before[lane], Want::First(BLOCKS_PER_STEP));
-            let mut links = reader.indexed_links(lane, first, last, want)?;
-            // This is never tried again, since the space comes back with the segment too.
+            let first = shared.state.lock().freed_before.get(&lane).copied().unwrap_or_default();
+            let mut links =
+                reader.indexed_links(lane, first, last, Want::First(BLOCKS_PER_STEP))?;
             let reached = links.get(BLOCKS_PER_STEP - 1).map(|it| it.info.block.slot.next());
-            self.freed_before[lane] = reached.unwrap_or(kept_from);
             has_more |= reached.is_some();
             links.retain(|link| {
                 link.info.len as usize >= PAGE && !forgotten.has_segment(link.frame.segment)
             });
-            for manifest in pins::manifests(&shared.folder, &links)? {
-                shared
-                    .state
-                    .lock()
-                    .unclaimed
-                    .extend(manifest.sets.iter().filter_map(|it| it.extent()));
+            let manifests = pins::manifests(&shared.folder, &links);
+            let mut state = shared.state.lock();
+            // A failure is not tried again, since the space comes back with the segment too.
+            state.freed_before.insert(lane, reached.unwrap_or(kept_from));
+            for manifest in manifests? {
+                state.unclaimed.extend(manifest.sets.iter().filter_map(|it| it.extent()));
             }
         }
         Ok(has_more)

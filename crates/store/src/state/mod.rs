@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kestrel_protocol::{Dropped, Instructions, LedSlots};
-use kestrel_shred::{BlockId, BlockRef, Lanes, PerLane, PublicKey, SetId, Slot};
+use kestrel_shred::{BlockId, BlockRef, Lane, Lanes, PerLane, PublicKey, SetId, Slot};
 
 use crate::archive::object::Note;
 use crate::format::checkpoint::Checkpoint;
@@ -52,6 +52,8 @@ pub struct State {
     /// The segments that any recovery has found absent or incomplete.
     pub lost: BTreeSet<u32>,
     pub forgotten: Forgotten,
+    /// In each lane, the slot up to which this process has given up the pages of forgotten blocks.
+    pub freed_before: BTreeMap<Lane, Slot>,
     /// The segment and the slot of each part of the blocks that have been claimed since the sweeper last looked.
     /// It is `None` until that first does.
     pub new_claims: Option<Vec<(u32, Slot)>>,

@@ -37,9 +37,15 @@ impl Sieve {
     }
 
     /// It goes by what the checkpoint itself says is forgotten, so that its index has no gap whatever becomes of later records.
+    /// And it keeps the blocks whose pages have yet to be freed, since the sweeper finds those by the index.
     pub fn of(checkpoint: &Checkpoint, state: &Mutex<State>) -> Option<Self> {
-        let forgotten = checkpoint.records.iter().find_map(Record::forgotten)?;
-        Some(Self::new(forgotten.clone(), &state.lock()))
+        let mut forgotten = checkpoint.records.iter().find_map(Record::forgotten)?.clone();
+        let state = state.lock();
+        for (lane, kept) in state.ends.lanes().iter().zip(&mut forgotten.lanes) {
+            let freed_before = state.freed_before.get(&lane).copied().unwrap_or_default();
+            kept.iter_mut().for_each(|kept| kept.slot = kept.slot.min(freed_before));
+        }
+        Some(Self::new(forgotten, &state))
     }
 
     pub fn keeps(&self, key: &Key) -> bool {

@@ -72,13 +72,17 @@ fn the_root_is_never_forgotten_and_nothing_is_without_one() {
 
 #[test]
 fn blocks_give_their_space_back_although_their_segment_stays() {
-    let (mut frail, blocks) = (Frail::new(), chain(0..20, None, 10 * SET));
-    frail.store.set_segment_bytes(64 << 20);
-    blocks.chunks(1).for_each(|block| store_rooted(&mut frail.store, block));
-    let before = used(&frail, "segments");
-    apply(&mut frail.store, &[forget(15)]);
-    assert!(used(&frail, "segments") < before - 149 * SET);
-    assert_has_just(&frail, &blocks[15..]);
+    // With the second size, a checkpoint comes before the holes are made.
+    for segment_bytes in [64 << 20, 100_000] {
+        let (mut frail, blocks) = (Frail::new(), chain(0..20, None, 10 * SET));
+        frail.store.set_segment_bytes(64 << 20);
+        blocks.chunks(1).for_each(|block| store_rooted(&mut frail.store, block));
+        let before = used(&frail, "segments");
+        frail.store.set_segment_bytes(segment_bytes);
+        apply(&mut frail.store, &[forget(15)]);
+        assert!(used(&frail, "segments") < before - 149 * SET);
+        assert_has_just(&frail, &blocks[15..]);
+    }
 }
 
 #[test]
