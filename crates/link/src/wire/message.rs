@@ -404,7 +404,9 @@ impl Message {
                 ASK_SHREDS | ASK_HEADERS | ASK_TAIL | ASK_ANY_TAIL | ASK_STATUS | FOLLOW
                 | ASK_DECIDED | ASK_EPOCH | TRACE,
             ) => Flow::Request,
-            Some(NOTHING | HEADERS | TIP | OFFER | DECIDED | EPOCH_PART | CLOCK) => Flow::Answer,
+            Some(NOTHING | FORGOTTEN | HEADERS | TIP | OFFER | DECIDED | EPOCH_PART | CLOCK) => {
+                Flow::Answer
+            }
             Some(SHOWN) => Flow::Evidence,
             Some(PATH_PROBE) => Flow::Request,
             Some(PATH_ECHO) => Flow::Answer,
@@ -540,4 +542,14 @@ fn list<'a, const N: usize>(rest: &mut &'a [u8], most: usize) -> Option<&'a [[u8
     let items;
     (items, *rest) = rest.as_chunks();
     (items.len() <= most).then_some(items)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_upstream_may_tell_its_follower_that_it_has_forgotten() {
+        assert!(Message::Forgotten(Nonce(1)).encode().flow() == Flow::Answer);
+    }
 }

@@ -1,0 +1,44 @@
+# Forgetting history
+
+Can a node whose peers start from snapshots keep its disk level, without an archive? [The storage page](../docs/storage.md#forgetting) and
+[D11](../docs/node-rules.md#forks-and-durability) describe the result.
+
+## What was chosen
+
+A node that has forgotten is a late joiner whose start has moved. So reads, ranges, replays and the status needed no new answers. The one new rule is that it never fills in.
+
+It is off unless the config allows it, since one wrong call by a client would otherwise delete a chain for good.
+
+| to give the space back | why not |
+| --- | --- |
+| only make holes | The pages of records stay, so the log and a recovery grow for ever. |
+| remove only the oldest segments | The root of a lane that has stopped would hold back all later ones. |
+| copy kept blocks forward | That needs room on a full disk, and live blocks wait for it. |
+| leave proofs and signed slots to the checkpoint and the index | A recovery from the segments alone would lose them. |
+| keep those in a file of their own | It would be a second kind of file that cannot be made again. |
+| **remove any segment that no kept block needs, after repeating in the log what must stay** | |
+
+**An archive rules it out.** A node never deletes an object, so forgetting would free nothing there. Yet a recovery would need new rules, so as not to bring back
+what the objects still have. Whoever has an archive has also said that the blocks are to be kept.
+
+**The format is still 7.** Release 0.2.0 refuses the new record, in a segment and in the checkpoint. So a folder that never forgets can still go back to it, and none needs a migration.
+
+**A peer says when it has forgotten.** Without that, a node could not tell it from an outage. One peer's word is enough, since it changes only a warning.
+
+## What was measured
+
+FIGURES
+
+## What went wrong
+
+- The store's fault tests ran out of memory at one seed. A segment that was mostly proofs was repeated in a new one, which then went in its turn. Such a segment now stays.
+- A recovery took the index's entries for forgotten blocks as signs of damage.
+- The test with real processes got no space back. A checkpoint had dropped the forgotten blocks from the index before their holes were made. They now stay until then.
+- The explorer found that a replay left out forks that had been dropped before the new start, although the subscriber had been told of them.
+- The explorer's model had to learn three things that hold for any start: no earlier slot is reported missing, an earlier root is refused, and a recovery cannot know of a record that is lost.
+
+## What is left
+
+- Proofs are never forgotten, so they are the one thing that still grows.
+- After each start, the node reads the records of all its kept blocks once before it removes a segment.
+- A folder with an archive cannot begin to forget. Its node must join late on a new folder.
