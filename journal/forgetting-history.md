@@ -27,13 +27,32 @@ what the objects still have. Whoever has an archive has also said that the block
 
 ## What was measured
 
-FIGURES
+The example `throughput` of `kestrel-api` runs a node without peers. Each figure is from one run of an optimized build with debug assertions, on 32 cores with a load of 70 to 170.
+So the times are upper bounds.
+
+    throughput forget --blocks 100000 --block-bytes 20000 --keep 1000
+
+That forgets after every block, and keeps 20 MB of blocks. On tmpfs, the most that it took in each 10,000 blocks was 27.1 to 27.3 MB of segments, 352 kB of index, and 40 MB of memory.
+
+    throughput forget-all --blocks 1000000 --block-bytes 100
+
+That forgets a whole chain at once, on ext4. It times 1,000 new blocks before the call and 1,000 after it, each from its opening to its root.
+
+| chain | through | the call | median block, before and after | slowest block, before and after |
+| --- | --- | --- | --- | --- |
+| 1,000 | library | 7 ms | 24, 25 ms | 159, 144 ms |
+| 1,000 | gRPC | 7 ms | 24, 24 ms | 151, 129 ms |
+| 1,000,000 | library | 16 ms | 20, 21 ms | 99, 161 ms |
+| 1,000,000 | gRPC | 12 ms | 20, 21 ms | 124, 90 ms |
+
+When those blocks were done, 23 s later, the long chain's segments had gone from 712 to 15 MB, and its index from 248 to 0.5 MB.
 
 ## What went wrong
 
 - The store's fault tests ran out of memory at one seed. A segment that was mostly proofs was repeated in a new one, which then went in its turn. Such a segment now stays.
 - A recovery took the index's entries for forgotten blocks as signs of damage.
 - The test with real processes got no space back. A checkpoint had dropped the forgotten blocks from the index before their holes were made. They now stay until then.
+- A follower was never told that its upstream had forgotten, since the message counted as one among members. Only a trial by hand showed that.
 - The explorer found that a replay left out forks that had been dropped before the new start, although the subscriber had been told of them.
 - The explorer's model had to learn three things that hold for any start: no earlier slot is reported missing, an earlier root is refused, and a recovery cannot know of a record that is lost.
 
