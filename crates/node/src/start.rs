@@ -139,7 +139,7 @@ fn launch(
     layers.use_workers(workers.offer(false));
     let record = format!("{}-{}.moves", config.cluster.id(), host.validator.key);
     let moves = MovesRecord::read(config.records_dir().map(|dir| dir.join(record)));
-    let bookings = format!("{}-{own_key}.bookings", config.cluster.id());
+    let bookings = format!("{}-{}.bookings", config.cluster.id(), host.validator.key);
     let keeper_file =
         KeeperFile::new(config.records_dir().map(|dir| dir.join(bookings)), mailer.clone());
     layers.draw_references_from(|| u64::from_le_bytes(files::random()));
