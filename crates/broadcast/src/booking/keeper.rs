@@ -20,6 +20,7 @@ use kestrel_shred::Slot;
 
 use super::file::{File, KeeperResult, KeeperTask, KeptLine, PageName};
 use super::{HORIZON, KEPT_SLOTS};
+use crate::leader::led_slots::LedSlots;
 
 /// For this long after a request, those of the key's earlier terms are ignored.
 const PRECEDENCE: Duration = ms(2000);
@@ -31,8 +32,10 @@ const BURST: Duration = ms(1000);
 /// What is booked under one [`PageName`].
 #[derive(Default)]
 struct Page {
-    /// No slot before this one is booked again.
+    /// Under consensus, no slot before this one is booked again.
     bar: Slot,
+    /// On the clock, none of these is. A bar would also take the slots that a fast clock has skipped.
+    dropped: LedSlots,
     /// At most [`KEPT_SLOTS`].
     references: BTreeMap<Slot, Reference>,
     /// The term of the latest request that was answered, and when its precedence ends.
@@ -41,23 +44,30 @@ struct Page {
 }
 
 impl Page {
-    /// Books a slot that is neither booked nor barred, and returns whether it was one.
-    fn book(&mut self, slot: Slot, reference: Reference) -> bool {
-        let is_free = slot >= self.bar && !self.references.contains_key(&slot);
-        if is_free {
-            self.references.insert(slot, reference);
+    /// Books a slot that is neither booked nor barred, and returns whether it was one. `horizon` is the first slot that is
+    /// too far off, if slots follow the clock.
+    fn book(&mut self, slot: Slot, reference: Reference, horizon: Option<Slot>) -> bool {
+        if slot < self.bar || self.dropped.contains(slot) || self.references.contains_key(&slot) {
+            return false;
         }
-        if self.references.len() > KEPT_SLOTS
-            && let Some((dropped, _)) = self.references.pop_first()
-        {
-            self.bar = dropped.next();
+        self.references.insert(slot, reference);
+        if self.references.len() > KEPT_SLOTS {
+            // Only a clock that has been set back leaves slots beyond the horizon, and nobody waits for those.
+            let far = horizon.and_then(|it| self.references.range(it..).next());
+            let (&dropped, _) = far.or(self.references.first_key_value()).expect("there are many");
+            self.references.remove(&dropped);
+            match horizon {
+                Some(_) => self.dropped.insert(dropped, None),
+                None => self.bar = dropped.next(),
+            }
         }
-        is_free
+        true
     }
 
     /// The slot after the last that was booked.
     fn end(&self) -> Slot {
-        self.references.last_key_value().map_or(self.bar, |(slot, _)| slot.next())
+        let dropped = self.dropped.ranges().last().map(|it| it.end());
+        self.references.keys().next_back().max(dropped).map_or(self.bar, |slot| slot.next())
     }
 }
 
@@ -118,12 +128,12 @@ impl Keeper {
             return Err(DropReason::OverBudget);
         }
         page.term = (book.term, env.now + PRECEDENCE);
-        let reference = book.reference;
+        let (reference, horizon) = (book.reference, (!needs_file).then_some(bookable.end));
         let mut answer = Booked { reference, booked: 0, refused: 0 };
         for (bit, &slot) in book.slots.iter().enumerate() {
             if page.references.get(&slot) == Some(&reference) {
                 answer.booked |= 1 << bit;
-            } else if bookable.contains(&slot) && page.book(slot, reference) {
+            } else if bookable.contains(&slot) && page.book(slot, reference, horizon) {
                 answer.booked |= 1 << bit;
                 page.spent.charge(env.now, COST);
                 out.count(Counter::BookingsKept);
@@ -195,7 +205,7 @@ impl Keeper {
     fn recall(&mut self, line: KeptLine) {
         match line {
             KeptLine::Booked(name, slot, reference) => {
-                self.pages.entry(name).or_default().book(slot, reference);
+                self.pages.entry(name).or_default().book(slot, reference, None);
             }
             KeptLine::Barred(name, bar) => self.pages.entry(name).or_default().bar = bar,
             KeptLine::Forgotten(slot) => self.forgotten = slot,

@@ -124,6 +124,28 @@ fn on_the_clock_a_new_process_refuses_all_that_an_earlier_one_may_have_booked() 
     }
 }
 
+// Bug 2201.
+#[test]
+fn what_was_booked_under_a_fast_clock_stays_booked_and_bars_no_slot_that_it_has_skipped() {
+    let mut net = quiet(on_clock([1; 2]));
+    let set_ahead = |net: &mut Net, seconds: i64| {
+        net.nodes[1].core.set_wall_offset(net.now, WallOffset(seconds * 1_000_000_000));
+        net.nodes[1].core.link().cluster().clock().next_after(net.now).0
+    };
+    net.run(200_000);
+    let fast = set_ahead(&mut net, 3600) - 400;
+    [fast, fast + 200].into_iter().for_each(|first| net.overfill(0, first));
+    let right = set_ahead(&mut net, 0);
+    assert_eq!([2, 3, 2].map(|it| net.ask(it, right)), [Booked, Refused, Booked]);
+    net.overfill(0, right - 200);
+    assert_eq!(net.ask(2, right + 1), Booked);
+
+    set_ahead(&mut net, 3600);
+    for first in [right - 200, fast, fast + 200] {
+        assert_eq!([0, 1, 64, 128].map(|it| net.ask(4, first + it)), [Refused; 4]);
+    }
+}
+
 #[test]
 fn under_consensus_no_answer_leaves_before_the_file_has_the_booking() {
     let mut net = quiet(by_consensus([1; 2]));
