@@ -87,3 +87,5 @@ Medians in ms, one call after the other on loopback, in the dev profile. An `ask
 | `send_to_leaders`: library, gRPC | 1.7, 1.5 | 6.2, 8.1 | 51, 62 |
 
 The command's 10 ms are the start of a process. The worst gap is in the small calls, whose 1.5 ms are one nap of the packet thread for 0.4 ms of work.
+Letting turns that read only QUIC come six times as often cost bulk a quarter more CPU, and left the votes' p99 as it was. Doing so only for turns of up to four datagrams costs bulk nothing,
+and takes a small `send` to 0.25 ms through the library and 0.47 through gRPC, and an `ask` to 0.47 and 0.59.
