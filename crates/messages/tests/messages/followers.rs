@@ -1,7 +1,7 @@
 //! Messages between a follower and its upstreams, and votes on their way down to it.
 
 use kestrel_messages::{Error, PassedVote};
-use kestrel_node::{FeedPolicy, Slot, Topic, generate_key};
+use kestrel_node::{FeedPolicy, Topic, generate_key};
 
 use crate::relay::{Path, Relay};
 use crate::rig::{Host, Rig, TOPIC, free_address, heard, random, run, until};
@@ -80,7 +80,8 @@ fn the_votes_of_a_topic_that_is_asked_for_go_down_a_chain_of_followers() {
 
 #[test]
 fn a_spare_gets_its_validators_messages_only_once_it_has_taken_over_and_keeps_its_followers() {
-    let (rig, spare_key) = (Rig::new(2), generate_key());
+    let (mut rig, spare_key) = (Rig::new(2), generate_key());
+    rig.file.validators[0].books_slots = true;
     let (peer, validator) = (start_upstream(&rig, 1), rig.keys[0].public());
     let mut config = rig.with_ledger(&rig.keys[0]);
     (config.spare_key, config.feed) = (Some(spare_key.clone()), OPEN);
@@ -93,7 +94,7 @@ fn a_spare_gets_its_validators_messages_only_once_it_has_taken_over_and_keeps_it
         assert_eq!(peer.send(validator, TOPIC, "").await, Err(Error::WrongKey(validator)));
         node.set_last_root(None).await.unwrap();
         node.ready().await.unwrap();
-        node.force_take_over(&node.bid().await.unwrap(), Slot(0)).await.unwrap();
+        node.take_over(&node.bid().await.unwrap()).await.unwrap();
         until(async || peer.send(validator, TOPIC, "vote").await.is_ok()).await;
         assert_eq!(heard(&mut listener).await?, (peer.key(), true, "vote".into()));
         follower.send(spare_key.public(), TOPIC, "transaction").await?;
