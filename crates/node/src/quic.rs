@@ -197,6 +197,11 @@ impl Lender {
         port.link_rate.store(layers.out.link_rate(&layers.env).0, Relaxed);
         port.sent_bytes.store(layers.counters()[Counter::SentBytes], Relaxed);
         port.received_bytes.store(received_bytes, Relaxed);
+        self.follow_peers(layers, now);
+    }
+
+    /// Replaces the roster if that is due.
+    pub(crate) fn follow_peers(&mut self, layers: &Layers, now: Time) {
         let edition = edition(layers.cluster(), layers.keys(), now);
         let has_changed = std::mem::replace(&mut self.edition, edition) != edition;
         if has_changed || now >= self.compared_at + NEIGHBOURS_PERIOD {

@@ -96,6 +96,10 @@ impl Host for Machine {
         }
     }
 
+    fn note_members(&mut self, now: Time, protocol: &Layers) {
+        self.quic.follow_peers(protocol, now);
+    }
+
     fn note_vote(&self, vote: &ReceivedVote) {
         self.quic.note_vote(vote);
     }

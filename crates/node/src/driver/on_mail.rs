@@ -74,6 +74,7 @@ impl<H: Host> Core<H> {
                     Layers::Full(it) => it.open_old_slot(now, slot, leader, stored).map(|()| true),
                     Layers::Transport(it) => it.open_slot(now, slot, leader).map(|()| true),
                 };
+                self.host.note_members(now, &self.protocol);
                 answer(reply, opened.map_err(Error::from));
             }
             Command::AllowSigningFrom(lowest, reply) => {
@@ -90,6 +91,7 @@ impl<H: Host> Core<H> {
                     Layers::Full(it) => it.add_old_epoch(now, spec, &compared),
                     Layers::Transport(it) => it.add_epoch(now, spec),
                 };
+                self.host.note_members(now, &self.protocol);
                 match added {
                     Ok(()) => {
                         let last = self.protocol.cluster().epoch_of_slot(first).spec().last_slot;
