@@ -5,7 +5,7 @@
   1. Repair's slow start ran backwards whenever packets had waited 10 ms. Every wait for a processor does that, although less repair would not shorten the wait.
   2. At the floor, the rest between two rounds was stretched up to 5.6 times, which left about half of the floor unused.
   3. The newest fetch was always first. And one whose headers had been lost waited for every block whose headers had come.
-- **Fix:** The slow start runs backwards only once the node has read for 30 ms without emptying its socket. Rests are stretched only while the waves come to harm. A new fetch leads for 300 ms, and then the oldest slot does. Fetches without headers take their half of the pace first.
+- **Fix:** The slow start runs backwards only once the node has read for 30 ms without emptying its socket. Rests are stretched only while the waves come to harm, or the process is new. A new fetch leads for 300 ms, and then the oldest slot does. Fetches without headers take their half of the pace first.
 - **Tests:** `a_transport_that_shares_its_processor_catches_up_faster_than_the_stream`, `a_transport_fetches_first_what_its_peers_will_forget_first`, and `clients/busy_transport_loses_missed_blocks.py`.
 - **Cost:** Repair gives way 30 ms later. Fetches of blocks that nobody has can take half of the pace from catching up, until they back off.
 
@@ -25,6 +25,8 @@ The spread follows the machine's other load more than the changes, so the table 
 The higher floor was not kept: in two more runs with it, the other nodes' blocks were late too.
 
 **A wrong guess.** Letting the sixteen newest fetches lead, and then the oldest, was still newest first. As each sixteen were done, the next became the newest.
+
+At first a new process lost its longer rests too. `a_node_that_restarts_near_the_limit_catches_up` then had 6 prompt runs of 10, and needs 7.
 
 **What is left.** A trace of one of the worst runs showed a node that ran only every 28 ms, and was often over 30 ms behind its socket. Repair then stays at its floor, or below it when sets fall short, and a round can spend only 15 ms of its pace.
 That is a node without the processor to spare, as in [bug 725](725-a-busy-node-hardly-caught-up.md). A transport there still loses blocks that its peers keep only in memory.

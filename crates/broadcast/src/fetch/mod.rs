@@ -173,10 +173,9 @@ impl Fetcher {
         self.requests.pace.end_round();
         self.wake_at = self.wake_at.min(wake_at).max(env.now + ROUND_DELAY);
         self.latest_round = env.now;
-        // A longer rest leaves some of the pace unused, which is right only while the waves come to harm.
+        // A longer rest leaves some of the pace unused, which is right only while repair has to give way.
         let rest = (REST_PER_VISIT * visited as u32).min(pace::BURST);
-        let share = if out.gauge.is_harmed(env.now) { out.gauge.slow_start(env.now) } else { 1.0 };
-        self.rests_until = env.now + rest.div_f64(share.sqrt());
+        self.rests_until = env.now + rest.div_f64(out.gauge.strict_slow_start(env.now).sqrt());
         let before = std::mem::replace(&mut self.named, named);
         let newly_named = self.named.iter().filter(|&(set, it)| before.get(set) < Some(it));
         self.newly_named = newly_named.map(|(&set, _)| set).collect();
