@@ -278,7 +278,8 @@ fn it_predicts_the_traffic_from_the_busiest_node() {
 #[test]
 fn it_predicts_the_traffic_of_a_leader_that_sends_in_one_hop() {
     let case = Case::new("validators.stake = 'equal'", CALM).set("validators.count=8");
-    let case = case.set("protocol.direct=true").set("blocks.size=40kB");
+    let case =
+        case.set("protocol.direct=true").set("blocks.size=40kB").set("network.link_mbit=1000");
     let block_mbit = 40_000.0 * 8.0 / 0.4 / 1e6;
     let predicted = case.plan().traffic.validators[0].leading_mbit / block_mbit;
     assert!(predicted >= 7.0, "the planner understates seven copies as {predicted}");

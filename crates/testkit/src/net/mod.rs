@@ -56,8 +56,8 @@ pub fn address(node: usize) -> SocketAddr {
 }
 
 pub fn validator(node: usize, stake: u64) -> Validator {
-    // Hardly any block goes directly over a link that is not declared.
-    let link_mbit = if std::env::var_os("NET_DIRECT").is_some() { 10_000 } else { 0 };
+    // Hardly any block goes directly over a link that is not declared, so the usual leader declares one.
+    let link_mbit = if node == 0 && std::env::var_os("NET_DIRECT").is_some() { 1000 } else { 0 };
     Validator { link_mbit, ..Validator::new(key(node).public(), stake, address(node)) }
 }
 
