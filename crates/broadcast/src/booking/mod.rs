@@ -10,7 +10,7 @@
 //! | [`plan`] | chooses the slots to book ahead |
 //! | [`request`] | asks the keepers, and counts their answers |
 //! | [`keeper`] | books the other validators' slots |
-//! | [`file`] | makes that durable, if slots follow consensus |
+//! | [`file`](mod@file) | makes that durable, if slots follow consensus |
 //!
 //! Bookings count true slots, since a key has at most one lane in each. `tests/models/booking` checks the rules.
 

@@ -2,7 +2,7 @@
 //!
 //! A shred is relayed at most once in each wave, whichever version of the slot it is of, and only
 //! when it comes from its parent in the tree or is rebuilt here (R1, R2). So nobody can make this
-//! node send more than its duty, or send in a loop. [`queue`] decides when the packets leave,
+//! node send more than its duty, or send in a loop. `queue` decides when the packets leave,
 //! and [`run`] which of them leave together.
 
 pub mod forward;

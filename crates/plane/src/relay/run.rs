@@ -1,8 +1,8 @@
 //! Gathering the shreds that go to the same peers into *runs*, for both kinds of first wave.
 //!
-//! The kernel takes about as long for a send of many packets as for a send of one. So shreds [wait](Waiting) by their
-//! recipients, and each recipient is [sent](Sending) all of them at once. A node that has made many sends
-//! [pauses](Pause) briefly, so that the next runs can grow. A node with little to send never waits.
+//! The kernel takes about as long for a send of many packets as for a send of one. So shreds wait by their
+//! recipients, and each recipient is sent all of them at once. A node that has made many sends
+//! pauses briefly, so that the next runs can grow. A node with little to send never waits.
 
 use std::collections::VecDeque;
 use std::time::Duration;
