@@ -5,5 +5,5 @@
 - **Cause:** The keeper's file was named after the key under which the process starts. For a spare that is a random one, so each process began a new file, and left the old ones behind.
 - **Fix:** The file is named after the validator's key. A first host's file keeps its name.
 - **Why the searches missed it:** Those in virtual time hand the keeper its lines, and never name a file. On real processes, no keeper had both failed over and restarted.
-  The random search that has such a keeper missed it too, in two runs, since two sound keepers of three hide it unless they are split.
-- **Test:** `just bugs -k 2200`.
+  The random search that has such a keeper missed it too, in three runs, since two sound keepers of three hide it unless they are split.
+- **Test:** `a_keeper_that_runs_on_its_spare_keeps_its_bookings_through_a_restart`, and `just bugs -k 2200`.

@@ -6,8 +6,8 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use kestrel_node::protocol::{PublishError, Write};
 use kestrel_node::{
-    BlockRef, Config, Error, FeedPolicy, Lane, Node, NotReady, ScheduleKind, SecretKey,
-    SignerFault, Slot, StartError, TakeoverError, Term, Ticket, generate_key,
+    BlockRef, BookingFault, Config, Error, FeedPolicy, Lane, Node, NotReady, ScheduleKind,
+    SecretKey, SignerFault, Slot, StartError, TakeoverError, Term, Ticket, generate_key,
 };
 use kestrel_store::OsDisk;
 use kestrel_testkit::FillingDisk;
@@ -266,6 +266,57 @@ fn a_first_host_that_an_earlier_release_has_replaced_stands_by_until_it_is_force
             hosts.publish(&old, 2).await.map(drop)
         });
     }
+}
+
+// Bug 1208.
+#[test]
+fn a_replaced_first_host_whose_keys_have_moved_finds_its_record_beside_its_data_folder() {
+    run(async {
+        let Hosts { rig, old, peer, .. } = &Hosts::unbooked(1).await?;
+        old.shutdown().await;
+        let dir = rig.folder.path().join("0.terms");
+        let record = format!("stamp 1\nid 2\nin-doubt false\nterm 1 {} 0\n", peer.key());
+        std::fs::create_dir_all(&dir).unwrap();
+        std::fs::write(dir.join(format!("{}-{}", rig.file.cluster, old.key())), record).unwrap();
+        let mut moved = config(rig, 0);
+        moved.terms_dir = Some(rig.folder.path().join("elsewhere/new.key.terms"));
+        assert!(start(moved).await?.status().await?.stands_by);
+        Ok(())
+    });
+}
+
+// Bug 2200. Only the keeper's file knows of the slot.
+#[test]
+fn a_keeper_that_runs_on_its_spare_keeps_its_bookings_through_a_restart() {
+    run(async {
+        let mut rig = Rig::new(2);
+        rig.file.validators.iter_mut().for_each(|it| it.books_slots = true);
+        rig.keys.push(generate_key());
+        (rig.file.schedule, rig.file.leaders) = (ScheduleKind::Consensus, Vec::new());
+        for refusal in [None, Some(PublishError::NotBooked(Slot(1), BookingFault::Refused).into())]
+        {
+            let (leader, keeper) =
+                (start(config(&rig, 1)).await?, start(config(&rig, SPARE)).await?);
+            take_over(&keeper).await?;
+            leader.allow_signing_from(Slot(0)).await?;
+            leader.open_slot(Slot(1), leader.key()).await?;
+            let outcome = loop {
+                match leader.publish(Slot(1), None, generate_key().seed().to_vec()).await {
+                    Err(Error::Publish(PublishError::NotBooked(
+                        _,
+                        BookingFault::Unanswered(_),
+                    ))) => {}
+                    outcome => break outcome,
+                }
+            };
+            assert_eq!(outcome.err(), refusal);
+            for (node, index) in [(leader, 1), (keeper, SPARE)] {
+                node.shutdown().await;
+                std::fs::remove_dir_all(config(&rig, index).data_dir).unwrap();
+            }
+        }
+        Ok(())
+    });
 }
 
 // Bugs 940, 1347 and 1560. The folder may be a backup from before a later handover.
