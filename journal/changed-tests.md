@@ -186,3 +186,48 @@ These were read in the same way, by a model that wrote none of them and ran none
 | the marked tests of bugs 754, 1204, 1282, 1394, 1432, 1495, 1496 and 1565 | several | They have lost their marks, with the same workloads, seeds and limits. The script of 1540 has lost `sometimes`. |
 | the tests of bugs 1280 and 1347, and `file_times_pass_a_restored_spare.py` | signing | Each has one more case. That of 1280 needs a runner that does not pass on an ignored `SIGHUP`. |
 | `end_while_comparisons_hang`, `notes_leaders_of_an_ended_set`, `a_bucket_that_is_absent_…`, the store's contract | several | Their bodies are shared with new tests, and run the same cases. The contract has one more field. |
+
+# Those that were changed after `cc66ecaa`
+
+A model that wrote none of these read the changes that came with the failover, the store's fixes and the rule for evidence. It also removed the gate before the signature, and ran the tests of spares.
+Six failed: both searches, the tests of a ticket that is used again and of a partly signed block, that of a wiped or restored host, and the takeovers amid kills without signers. So those successors do test the bookings.
+
+## Weaker, and restored
+
+| test | by | verdict |
+| --- | --- | --- |
+| the script of bug 1208 | failover | It was deleted with the records, but the upgrade still reads the copy beside the data folder. In the successor every record lay beside the host's own directory too. `a_replaced_first_host_whose_keys_have_moved_…` now fails without that search. |
+| the script of bug 702 | failover | It printed the peer's proofs, and judged only by the two calls. It now judges by both, like that of 700. |
+
+## Weaker, since the promise is
+
+| test | by | verdict |
+| --- | --- | --- |
+| the tests that a replaced host stands by after a wipe or a restore, and the scripts of 700, 1560, 1562 and 1760 | failover | They now judge by signatures. Such a host may deny that it stands by until it hears its successor, and so its engine may vote. The guide says so. |
+| the scripts of 1562's signer and 1644 | failover | They gained a peer that books. The lone validator that they showed is a stated limit, and no script is left for it. |
+| the audit's `test_failovers_with_a_shared_signer` | failover | A wiped spare went on by itself, and now needs `take-over`. |
+| the script of bug 712, and the tests of 723, 1392 and 1564 | store | They show limits in place of marked bugs, and each also demands the way out. That of 712 no longer fails on a moment of readiness, but allows 3 s where it waited 20. |
+| the tests of 86, 931, 1393 and 1496 to 1498 | evidence | They assert the stated bounds, and all but 1393 from both sides. The two that were deleted denied what a passing test asserts. |
+
+## As strict, with a reservation
+
+| test | by | verdict |
+| --- | --- | --- |
+| the explorer's excuse for an emptied archive (`4c65c307`) | evidence | It is new, and narrow. It looks at the true archive and not at an impostor, so a recovery that goes on while the archive is unmounted is not excused. The segment must have left the folder too. |
+| `failovers.rs` | failover | Its faults are harder than before, and it sees every signature. But it hands each keeper its lines, and so missed [bug 2200](bugs/2200-a-restarted-spare-forgets-its-bookings.md). |
+| `no_slot_is_signed_twice_…_with_remote_signers` | failover | It passed without the gate, since its signers share one record. The variant without signers fails. |
+| `rig::publish` and `rig::begin` | failover | They retry on `NotBooked` with no limit of their own, so a slow booking fails no test that uses them. The search has the bound of 3 s. |
+| the script of bug 1100 | failover | It publishes at the spare, whose disk does not hang. A takeover that is refused or that hangs still fails it. |
+| the script of bug 870 | failover | It restarts the keeper after the fast clock, which would hide [bug 2201](bugs/2201-a-fast-clock-bars-the-slots-that-it-skips.md) if the spell were longer. |
+
+## As strict, or stricter
+
+| test | by | verdict |
+| --- | --- | --- |
+| the other tests and scripts of records, fences and file times | failover | They went with their mechanism. This was judged by their names and their successors, and not line by line. What an earlier release has left is tested for the log, the record and the signer. |
+| the four tests of the launch note | failover | Their one successor demands that no first start is ready by itself, even beside an old note. The rigs say `--none` only at a first start while no running node has a root. |
+| the scripts of 787, 788, 945, 1010 and 1300 | failover | They have the same verdicts, without fixed term numbers, or after the keeper's first 3 s. |
+| the checker's refused roots and owed proofs | evidence | Stricter. A note became a failure, and weather excuses less. |
+| the explorer's other changes | evidence | This reader agrees with [the first](the-explorers-excuses.md). The subscriber that keeps its record after a gap forgets only its root. |
+| the search through backups | store | Stricter: no adoption excuses a damaged object. |
+| `an_old_epoch_is_taken_only_once_…`, the script of 1641, the tests of 1563 and 321 | store, evidence | The first keeps its refusal and gains two. The second checks the same thing earlier. The last two have only lost their marks. |

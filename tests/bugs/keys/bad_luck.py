@@ -68,8 +68,8 @@ class Run:
         first, *self.keepers, joiner, copy, third, keepers_spare = net.hosts
         self.hosts, self.spares = [first, copy, third], [] if ARGS.transports else [third, keepers_spare]
         self.keepers += [joiner] * ARGS.epochs
+        joiner.put(f'bind = "127.0.0.1:{joiner.port}"')
         if not ARGS.transports:
-            joiner.put(f'bind = "127.0.0.1:{joiner.port}"')
             joiner.put('upstreams = ["127.0.0.1:7502"]')
             # One keeper has failed over before the run, while it had booked nothing.
             self.keepers[0] = keepers_spare
