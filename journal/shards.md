@@ -71,6 +71,18 @@ So one extra check, or two draws that change places, shows.
 Two pairs of profiles were taken at the same moment. The packet thread had 3.5% fewer samples with the shard at the median stake, and 2.3% more at the top.
 Taking and noting progress, which is the only new work for each batch, was 0.7% of that thread. The highest rate was not measured, since the machine was full.
 
+**The seam bears a delay.** In an experiment the core heard every report 2 ms late, still on one thread (branch `plane-late-reports`). All five promises held in six scenarios, and in 60 random ones of `kestrel sim --explore`.
+
+| one run each | p50 and p99 in ms: inline; late | signature checks: inline | late | late, and mended |
+| --- | --- | --- | --- | --- |
+| `promise`, 100 nodes | 100, 215; 103, 282 | 23,685 | 23,687 | not run |
+| `forks-and-restarts` | 26, 152; 28, 156 | 14,201 | 42,050 | 14,293 |
+| `consensus-slots` | 62, 211; 65, 220 | 28,465 | 124,704 | 31,485 |
+| two changes of epoch, by stripes | 71, 196; 74, 220 | 44,361 | 152,775 | 48,477 |
+
+It found one fault. The core learns of a set that it has itself let in only when `Seen` comes back, so it checks the signature of every answer until then. The mending is to call `handle_seen` at admission, and to ignore a second `Seen`.
+That is the branch's last commit. Inline it should change nothing, but its records were not compared, so it is not merged. The late runs are of a later commit than the inline ones, and their p99 was not traced.
+
 ## What failed, and what was rejected
 
 - **Dropping the question "is a tail asked for?" from the short way.** A useless answer for a last set is now authenticated, since only the core knows that. At first it was then handled in full, and `siege` differed, while 17 other runs did not.
@@ -107,7 +119,7 @@ Keep comparing records for as long as one shard is the default. It found in minu
    - `relay_rebuilt` and the default map need a shred of that slot to have come down a tree *at that shard*. `vets_until` is each shard's, so a forger costs one failed rebuild at each.
    - `Purge`, `Empty`, `Forget`, `MapKnown` and `ForgetPeer` go to all shards. The others go by their set. `ask_for_maps` would ask once for each shard.
    - A stripes' run joins several lanes, and would be cut by class. Measure that with 16 lanes before choosing classes by lane.
-3. **Threads and sockets.** `Core` becomes two queues. The traps:
+3. **Threads and sockets.** `Core` becomes two queues. Merge that mending first, and make the delay a setting of the simulator. The traps:
    - Only `Referred` may be dropped when its queue is full, and then by count. Evidence needs a place of its own. Take the filter against floods over from the readers, and refer a forger's packets only within its budget.
    - The orders are in two queues, the table's and the core's, and a `Take` waits behind later orders inside the shard. That is harmless inline. Merge them first.
    - `refer` flushes all progress before each message, which only keeps the records identical. Drop that, and flush on the beat.
