@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use kestrel_scenario::record::{Mode, RecordEvent};
+use kestrel_scenario::record::{Mode, ReadReason, RecordEvent};
 use kestrel_scenario::script::Script;
 use kestrel_scenario::time::{self, NEVER, SECOND};
 use kestrel_shred::{BlockRef, Lane, PerLane};
@@ -150,11 +150,15 @@ fn check_readiness_at_the_end(run: &Run, findings: &mut Findings) {
     for node in run.script.must_end_ready() {
         let last = |lane| last_status(&run.nodes[node], lane);
         let is_behind = |lane| last(lane).is_some_and(|it| it.1 < run.script.root_at(NEVER, lane));
+        // The tip alone does not show this, since it may be a later block on a fork that has lost.
+        let lacks_a_block = run.nodes[node].entries.iter().any(|(_, event)| {
+            matches!(event, RecordEvent::Read { hash: None, occasion: ReadReason::Final, .. })
+        });
         match last(Lane(0)) {
             Some((true, _)) => {}
             // This node is right not to be ready, and the durability check reports that it has not
             // caught up.
-            Some((false, _)) if run.script.lanes().iter().any(is_behind) => {}
+            Some((false, _)) if lacks_a_block || run.script.lanes().iter().any(is_behind) => {}
             Some((false, _)) => {
                 let why = "was not ready at the end, though it had caught up";
                 findings.add(Answers, node, None, why);

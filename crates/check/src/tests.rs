@@ -736,6 +736,17 @@ mod answers {
     }
 
     #[test]
+    fn a_node_that_lacks_a_rooted_block_is_behind_and_right_not_to_be_ready_whatever_its_tip() {
+        let mut record = quiet();
+        let tip = Some(BlockRef::made_up(Slot(30), 0));
+        entry(&mut record, is_status).event =
+            RecordEvent::Status { ready: false, current: false, lane: Lane(0), tip };
+        expect(&record, &[Concern::Answers]);
+        spoil_read(&mut record, ReadReason::Final, None);
+        expect(&record, &[Concern::Durability]);
+    }
+
+    #[test]
     fn withholders_excuse_no_node_that_is_not_ready_even_if_they_name_a_tip_that_nobody_serves() {
         // Node 0 has 66% of the stake, and the others 17%, 7%, 4%, 3%, 2% and 1%.
         let keys = QUIET.replace("count = 50, stake = 'equal'", "count = 7, stake = 'zipf:2'");
