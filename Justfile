@@ -76,6 +76,11 @@ demo:
 bench:
     cargo bench --package kestrel-shred --package kestrel-protocol --bench shreds --bench receive --bench packet_thread --locked
 
+# Simulate the cases of overload: `just overload capacity|grid|harmless [PATTERN]`. Needs Python. See `--help`.
+overload *args:
+    [ -n "${KESTREL:-}" ] || cargo build --release --locked --bin kestrel
+    KESTREL=${KESTREL:-$PWD/target/release/kestrel} scenarios/overload/run "$@"
+
 # Simulate random fault scenarios, and check the promises in each.
 explore scenarios="1000":
     cargo run --release --locked -- sim --explore "$1"
