@@ -211,7 +211,11 @@ fn capacity_as_text(status: &NodeStatus) -> String {
 fn disk_as_text(status: &NodeStatus) -> String {
     let mb = |bytes: u64| bytes / 1_000_000;
     let filling = if status.disk_filling { ", and filling up" } else { "" };
-    let history = status.archive.as_ref().map_or("it keeps every rooted block".into(), |archive| {
+    let kept = match status.lanes.iter().any(|lane| lane.start.is_some()) {
+        true => "it keeps the rooted blocks from its start on",
+        false => "it keeps every rooted block",
+    };
+    let history = status.archive.as_ref().map_or(kept.into(), |archive| {
         let (local, limit) = (mb(archive.local_bytes), mb(archive.limit_bytes));
         let fault = match archive.refusal.as_str() {
             "" if archive.fault => ", which is failing".into(),

@@ -37,7 +37,9 @@ async fn a_node_that_may_forget_gives_its_space_back_and_survives_a_kill_and_a_r
         files.flat_map(|it| it.metadata()).map(|it| it.blocks() * 512).sum::<u64>()
     };
     let before = space();
+    net.at(0, "status").says(0, "it keeps every rooted block");
     net.at(0, &forget).ok();
+    net.at(0, "status").says(0, "it keeps the rooted blocks from its start on");
     net.signal(0, Signal::KILL);
 
     for recovers in [false, true] {
