@@ -29,7 +29,7 @@ Late and early sets that the node does not take are still written regardless of 
 ## A side effect
 
 At first the store skipped every witness that it had already, and not only a retried one. That moved the segments' ends in the search of `backups.rs`, whose seed 137 then failed:
-a recovery from the archive alone rooted block 0, and the one that also had the damaged folder did not. Skipping was not needed for other writes, and went. That difference between two recoveries has not been traced.
+a recovery from the archive alone rooted block 0, and the one that also had the damaged folder did not. Skipping was not needed for other writes, and went. That difference between two recoveries was [the limit of bug 1564](bugs/2120-less-input-roots-an-earlier-block.md).
 
 ## Changed tests
 

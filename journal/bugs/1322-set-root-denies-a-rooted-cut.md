@@ -7,3 +7,5 @@
 **Fix.** The command reads the lanes' roots before it names the cut. A node takes a tip that its root has reached only if that tip is rooted. That costs one call of `GetStatus`, and saves a read for each lane.
 
 **Test.** `just bugs -k 1322`, which fails without the fix.
+
+**The script's own race.** It failed in about half of its runs on a loaded machine, on `cc66ecaa` too: see [the run of all scripts](../scripts-after-the-bookings.md#scripts-that-were-wrong).

@@ -29,7 +29,8 @@ def main():
     peer.open_slot(99, peer, 0)
     tip = peer.publish(99, tip, b"missed", 0)
     answer_all(None if CONTROL else 503)
-    done = node.start().cli("set-root", tip.id.hex(), idle.id.hex())
+    # A block that comes by repair waits 30 s for room while the archive is down (D8).
+    done = node.start().cli("set-root", "--wait", 50, tip.id.hex(), idle.id.hex())
     print(done.stderr.decode(), end="")
     status = node.status()
     assert status.ready and [lane.root for lane in status.lanes] == [tip, idle]
