@@ -50,6 +50,10 @@ The [glossary](../docs/glossary.md) explains the terms. Older pages say *view* f
 | [epoch-ends](epoch-ends.md) | Why does every epoch have an end? |
 | [confirmed-leaders](confirmed-leaders.md) | Why does a proof not say who led? |
 | [witnesses](witnesses.md) | Why is every header logged, and what does that cost? |
+| [the-last-witness](the-last-witness.md) | How can a confirmed version never be forgotten, with bounded queues? |
+| [bookings](bookings.md) | How is a validator kept from signing twice when no file can show that it is the latest? |
+| [failover](failover.md) | How does a spare take over safely with no record or fence? |
+| [messages](messages.md) | How do reliable messages share the port and the link without delaying votes? |
 | [one-chain-of-roots](one-chain-of-roots.md) | Which of many named roots is fetched? |
 | [layers](layers.md) | How was the protocol divided into four crates, and what became of each coupling? |
 | [fetching-and-syncing](fetching-and-syncing.md) | How is fetching a live block kept apart from syncing a chain? |
@@ -79,6 +83,8 @@ The [glossary](../docs/glossary.md) explains the terms. Older pages say *view* f
 | [signature-checks](signature-checks.md) | How are a busy leader's signatures checked in half the time? |
 | [io-threads](io-threads.md) | Which threads read and send, when do they wake, and why is there no AF_XDP? |
 | [jobs](jobs.md) | What leaves the packet thread under load, and why is it still the limit? |
+| [shards](shards.md) | Where is the seam between the bytes and the decisions, and what remains to be built? |
+| [forgetting-history](forgetting-history.md) | Can a node keep its disk level without an archive? |
 | [runs](runs.md) | How do several shreds reach a peer in one send? |
 | [small-blocks](small-blocks.md) | When does a block take one hop, and what does one of 2 kB cost? |
 | [catching-up-fast](catching-up-fast.md) | How does catching up use a fast link? |
@@ -125,6 +131,8 @@ The [glossary](../docs/glossary.md) explains the terms. Older pages say *view* f
 | [against-agave](against-agave.md) | How was Agave measured without overstating its cost? |
 | [promises](promises.md) | What did the documents promise, and what has changed? |
 | [right-to-sign](right-to-sign.md) | How does a host or a signer know that its record is the latest? |
+| [the-explorers-excuses](the-explorers-excuses.md) | Do the explorer's new rules excuse a real failure? |
+| [breaking-bookings](breaking-bookings.md) | Could a slot be signed twice on real processes? |
 | [fast-tests](fast-tests.md) | What made the tests slow, and why did the launcher report lost data? |
 | [log-trials](log-trials.md) | What did an attempt to lose data from the log find? |
 | [checking-the-told-ledger](checking-the-told-ledger.md) | What did an attempt to break floors, readiness, epochs and proofs find? |

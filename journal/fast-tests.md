@@ -15,6 +15,24 @@ Timed one by one, the 1,868 tests took 59 minutes of processor time. On a busy m
 | A quick tier that skips whole modules | Not built. A change to roots would run no test of roots. |
 | A quick tier that skips a generated list of names | Kept. A stale list only makes it slower. |
 
+## A tier for the slowest tests
+
+At `cc66ecaa` the README's command took over ten minutes on 32 cores. A wrapper timed each of its 2,572 tests, on a busy machine.
+
+| tests | processor time, s | what sets the wall time |
+| --- | --- | --- |
+| the simulator's 104 | 3,600 | three tests have 1,960 of that |
+| the protocol's 1,258 | 1,710 | one takes 157 s on one core |
+| the planner's 19 | 1,120 | |
+| the explorer's 59 | 950 | one takes 370 s on one core |
+| about 600 in real time | 380 | they wait for 1,140 s in all, eight at a time. One waits for 99 s, and those that run alone wait for it |
+
+That is four minutes even if it packed perfectly, so no order of the tests gets under five. Running the simulations beside the real-time tests was not tried, since it invites failures by chance.
+The slowest tests now have a step of their own in CI, and the real-time ones run ten at a time.
+
+The broadcast's tests were in the protocol's one program of 28,000 lines. 37 files moved to `broadcast`, and their network to `testkit`, so the two programs build side by side.
+The network of transports lives there too, and shares its keys and its queue of datagrams. It still has a loop of its own, and so has the fuzzer's rig, which drives one node.
+
 ## Bugs 323 and 341
 
 A member that stalls greets the others and asks to be fed, as a guest. The launcher's link hook took the guest's index for a member's, and panicked.
