@@ -71,7 +71,7 @@ So one extra check, or two draws that change places, shows.
 Two pairs of profiles were taken at the same moment. The packet thread had 3.5% fewer samples with the shard at the median stake, and 2.3% more at the top.
 Taking and noting progress, which is the only new work for each batch, was 0.7% of that thread. The highest rate was not measured, since the machine was full.
 
-**The seam bears a delay.** In an experiment the core heard every report 2 ms late, still on one thread (branch `plane-late-reports`). All five promises held in six scenarios, and in 60 random ones of `kestrel sim --explore`.
+**The seam bears a delay.** In an experiment the core heard every report 2 ms late, still on one thread ([`late-reports.patch`](unmerged)). All five promises held in six scenarios, and in 60 random ones of `kestrel sim --explore`.
 
 | one run each | p50 and p99 in ms: inline; late | signature checks: inline | late | late, and mended |
 | --- | --- | --- | --- | --- |
@@ -81,7 +81,7 @@ Taking and noting progress, which is the only new work for each batch, was 0.7% 
 | two changes of epoch, by stripes | 71, 196; 74, 220 | 44,361 | 152,775 | 48,477 |
 
 It found one fault. The core learns of a set that it has itself let in only when `Seen` comes back, so it checks the signature of every answer until then. The mending is to call `handle_seen` at admission, and to ignore a second `Seen`.
-That is the branch's last commit. Inline it should change nothing, but its records were not compared, so it is not merged. The late runs are of a later commit than the inline ones, and their p99 was not traced.
+That is `seen-at-admission.patch`. Inline it should change nothing, but its records were not compared, so it is not merged. The late runs are of a later commit than the inline ones, and their p99 was not traced.
 
 ## What failed, and what was rejected
 

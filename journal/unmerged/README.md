@@ -1,3 +1,8 @@
-# Fixes that are not merged
+# Work that is not merged
 
 Apply each with `git apply --3way`.
+
+| patch | what it is | why it waits |
+| --- | --- | --- |
+| `late-reports.patch` | An experiment in which the core hears each report of [the shard](../shards.md) 2 ms late. | It only measures. The simulator should gain such a delay as a setting. |
+| `seen-at-admission.patch` | Enters a set in the table as soon as the core has let it in. Shards on threads need that. | Its records have not been compared with those of the present code. |
