@@ -17,4 +17,4 @@ Of 2,700 fresh seeds with those rules, one failed, 8652035185. The first change 
 
 Seed 8652134767 failed next. A folder had lost the segments with the record of its only move, and was recovered while a fault had taken every object out of its archive. The recovery reported the moved segments as incomplete,
 which was true, and nothing could have told it that they would come back. That is **a new excuse:** a reported segment that is not in the folder is explained if the archive has no object at all during a fault of it.
-Its author is the reader above, so it has had no second reading.
+A second reader kept it: it applies only while the archive has no object at all, when the report is true, and never to a segment that is still in the folder.
