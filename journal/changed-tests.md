@@ -231,3 +231,5 @@ Six failed: both searches, the tests of a ticket that is used again and of a par
 | the explorer's other changes | evidence | This reader agrees with [the first](the-explorers-excuses.md). The subscriber that keeps its record after a gap forgets only its root. |
 | the search through backups | store | Stricter: no adoption excuses a damaged object. |
 | `an_old_epoch_is_taken_only_once_…`, the script of 1641, the tests of 1563 and 321 | store, evidence | The first keeps its refusal and gains two. The second checks the same thing earlier. The last two have only lost their marks. |
+
+The checker no longer says that a node which lacks a rooted block "was not ready at the end, though it had caught up". A second reader kept that: the same failed read fails the run for durability.
