@@ -71,6 +71,7 @@ async fn a_new_certificate_is_served_once_its_key_is_there_too() {
     net.edit(CONFIG, "[api]", tls);
     net.write("node-0/tls.key", old);
     net.start(0);
+    net.at(0, "set-root --none --wait 90").ok();
     net.at(0, "status --wait 90").ok();
     let status = |ca| net.run(&format!("status --api {} --ca-file {ca}", net.target(0).address));
 
