@@ -233,3 +233,4 @@ Six failed: both searches, the tests of a ticket that is used again and of a par
 | `an_old_epoch_is_taken_only_once_…`, the script of 1641, the tests of 1563 and 321 | store, evidence | The first keeps its refusal and gains two. The second checks the same thing earlier. The last two have only lost their marks. |
 
 The checker no longer says that a node which lacks a rooted block "was not ready at the end, though it had caught up". A second reader kept that: the same failed read fails the run for durability.
+The same reader kept three changes of scripts. That of 1322 waits for a delay that D8 documents. That of 761 leaves out the same one block when a slot was skipped. That of 750 still runs, under bug 2210.
