@@ -218,6 +218,14 @@ fn the_promises_hold_in_the_random_scenarios_that_once_failed() {
     assert_eq!(Vec::from_iter(first_findings), []);
 }
 
+// Bug 2230.
+#[test]
+#[should_panic(expected = "refused the root")]
+fn the_script_names_no_root_before_its_ancestors_are_signed() {
+    let failures = explore(880707..880708, NonZeroUsize::MIN, |_| {});
+    assert_eq!(Vec::from_iter(failures.iter().map(|it| it.findings[0].to_string())), [""; 0]);
+}
+
 #[test]
 fn nodes_recover_from_clock_steps_either_way_while_running_or_across_a_boot() {
     for step_ms in [3_600_000, -3_600_000, 20_000, -20_000, 2_000, -2_000] {
