@@ -7,7 +7,7 @@ use kestrel_testkit::{ArchiveFault, FrailArchive};
 
 use super::{LIMIT, Rig, history};
 use crate::blocks::{Block, SET, apply, chain, root};
-use crate::folders::Frail;
+use crate::folders::{Decay, Frail};
 
 fn takes(rig: &mut Rig, set: &Set) -> bool {
     match rig.frail.store.apply(&[Write::BulkSet(set.clone())]).remove(0) {
@@ -65,6 +65,38 @@ fn bulk_writes_get_half_of_what_moves_while_live_ones_keep_the_folder_over_its_l
     rig.root(&chain(40..60, history().last(), 3 * SET));
     let taken = old.sets.iter().take_while(|set| takes(&mut rig, set)).count();
     assert!(half > 2 && taken.abs_diff(half) <= 2, "{taken} for {half}");
+}
+
+// Bug 2121.
+#[test]
+#[should_panic(expected = "the set waits, and nothing moves")]
+fn damaged_blocks_are_mended_although_the_files_that_stay_for_them_take_all_the_room() {
+    const SMALL_LIMIT: u64 = 200_000;
+    for space in [DiskSpace::Ample, DiskSpace::Low] {
+        let blocks = chain(0..20, None, SET + 5);
+        let mut rig = Rig::on(Frail::new(), &FrailArchive::new(1), SMALL_LIMIT);
+        rig.root(&blocks);
+        let files = Vec::from_iter(blocks[..4].iter().map(|block| {
+            let (file, range) = rig.reader.locate(block.info.block).unwrap().remove(0);
+            Decay::Flipped.strike(&mut rig.frail.disk.machine().image, &file, range.start as usize);
+            file
+        }));
+        let staying = |rig: &Rig| {
+            files.iter().filter(|it| rig.frail.image().files().contains_key(*it)).count()
+        };
+        rig.archiver.set_disk_space(1 << 30, space);
+        rig.settle();
+        let before = rig.local_bytes();
+        assert_eq!((staying(&rig), rig.reader.take_damaged().len()), (4, 4));
+        assert!(before > SMALL_LIMIT * 2 / 3, "{before} bytes leave room for bulk sets");
+
+        let peak = blocks[..4].iter().map(|block| fetch(&mut rig, block)).max();
+        assert!(peak < Some(before + 4 * SET as u64), "{peak:?} after {before}");
+        rig.wait(2);
+        rig.settle();
+        assert!(staying(&rig) == 0 && rig.local_bytes() <= SMALL_LIMIT);
+        rig.restart().assert_reads(&blocks);
+    }
 }
 
 // Bug 310.
