@@ -124,7 +124,9 @@ impl Archiver {
             [] => Ok(self.seal_if_starved() | self.make_checkpoint()),
             _ => self.move_segments(&due, &mut kept),
         });
-        self.limit.lock().is_archive_failing = stepped.is_err();
+        let (tally, mut limit) = (self.tally.lock(), self.limit.lock());
+        limit.damaged_bytes = kept.keys().filter_map(|it| tally.sizes.get(it)).sum();
+        limit.is_archive_failing = stepped.is_err();
         stepped
     }
 

@@ -53,6 +53,8 @@ pub struct Limit {
     pub space: DiskSpace,
     /// Whether the last attempt to move has failed.
     pub is_archive_failing: bool,
+    /// What the damaged segments take, which stay in the folder until their blocks have been mended.
+    pub(crate) damaged_bytes: u64,
     /// What the sealed segments took when the disk last refused a write for want of space.
     ran_out_at: Option<u64>,
     /// Whether it has done so since the last move, and since it last had ample space.
@@ -82,10 +84,10 @@ impl Limit {
     pub fn admits(&mut self, now: Instant, local_bytes: u64, len: u64, is_history: bool) -> bool {
         let is_low = self.space == DiskSpace::Low;
         let room = if is_low { 0 } else { self.room_for_bulk() };
-        // The last segment cannot move, so waiting would not make room.
-        let is_all_in_last = local_bytes <= self.segment_bytes()
-            || (self.sealed_bytes == 0 && self.counted_to > 0 && !is_low);
-        if local_bytes.saturating_add(len) <= room || is_all_in_last {
+        // Neither the last segment nor a damaged one can move, so waiting would not make room.
+        let is_none_movable = local_bytes <= self.damaged_bytes + self.segment_bytes()
+            || (self.sealed_bytes <= self.damaged_bytes && self.counted_to > 0 && !is_low);
+        if local_bytes.saturating_add(len) <= room || is_none_movable {
             (self.credit, self.waiting_since) = (0, None);
             return true;
         } else if self.credit > 0 && (is_low || local_bytes > self.bytes) {

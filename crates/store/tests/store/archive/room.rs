@@ -69,7 +69,6 @@ fn bulk_writes_get_half_of_what_moves_while_live_ones_keep_the_folder_over_its_l
 
 // Bug 2121.
 #[test]
-#[should_panic(expected = "the set waits, and nothing moves")]
 fn damaged_blocks_are_mended_although_the_files_that_stay_for_them_take_all_the_room() {
     const SMALL_LIMIT: u64 = 200_000;
     for space in [DiskSpace::Ample, DiskSpace::Low] {
