@@ -80,6 +80,7 @@ class Node:
         self.dir.mkdir()
         self.config, self.key = self.dir / "node.toml", kestrel("keygen", self.dir / "node.key").stdout.strip()
         self.link_mbit, self.settings, self.wrap = 1000, 'data_dir = "data"', []
+        self.address = f"{self.ip}:{PORT}"
 
     def sh(self, command):
         return sh(command, self.enter)
@@ -133,7 +134,7 @@ class Node:
 
 def write_validators(nodes, leaders, settings=""):
     head = f'cluster = "{os.urandom(32).hex()}"\ngenesis_unix_ms = {time.time_ns() // 10**6}\n{settings}\n'
-    entries = (f'[[validator]]\nkey = "{it.key}"\nstake = 1000\naddress = "{it.ip}:{PORT}"\nlink_mbit = {it.link_mbit}\n' for it in nodes)
+    entries = (f'[[validator]]\nkey = "{it.key}"\nstake = 1000\naddress = "{it.address}"\nlink_mbit = {it.link_mbit}\n' for it in nodes)
     Path("validators.toml").write_text(head + f"leaders = {json.dumps([it.key for it in leaders])}\n" + "".join(entries))
 
 

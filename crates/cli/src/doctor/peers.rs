@@ -13,7 +13,9 @@ use kestrel_api::Client;
 use kestrel_api::client::NodeStatus;
 use kestrel_node::net::{GsoBatch, Inbox, Socket};
 use kestrel_node::quic::is_other_format;
-use kestrel_node::{Config, address_advice, bind_for, default_bind, other_format_advice};
+use kestrel_node::{
+    Config, address_advice, bind_for, default_bind, ip_version_advice, other_format_advice,
+};
 use kestrel_protocol::{
     Authenticator, Batching, Body, Cluster, Member, Message, NodeKeys, Nonce, Packet, PathCheck,
     PathReport, PathWidth, ProcessId, Time, ValidatorIndex,
@@ -52,6 +54,19 @@ pub async fn check(config: &Config, file: &NodeFile) -> (Finding, Vec<i64>, Path
     }
 }
 
+/// Finds the members that this node cannot send to for their IP version. It needs no port, so the node may be running.
+pub fn check_ip_versions(config: &Config) -> Option<Finding> {
+    let (cluster, key) = (&config.cluster, config.validator_key());
+    let advice = ip_version_advice(cluster, cluster.index_of(&key)?, bind_of(config)?, now())?;
+    Some(Finding::Warning("some peers are out of this node's reach".into(), advice))
+}
+
+/// Where the node listens, if it is listed.
+fn bind_of(config: &Config) -> Option<SocketAddr> {
+    let usual = default_bind(&config.cluster, &config.validator_key(), now())?;
+    Some(config.bind.or(config.public_address.map(bind_for)).unwrap_or(usual))
+}
+
 async fn status_of_running_node(file: &NodeFile) -> Option<NodeStatus> {
     let ask =
         async { anyhow::Ok(Client::connect(&crate::client::target(file)?).await?.status().await?) };
@@ -78,8 +93,7 @@ async fn probe<'a>(config: &'a Config, file: &NodeFile) -> Result<Prober<'a>, Fi
         let advice = "this node is a follower; `kestrel status` says how many upstreams answer it";
         return Err(Finding::Unknown(advice.into()));
     }
-    let (Some(me), Some(usual)) = (cluster.index_of(&key), default_bind(cluster, &key, now()))
-    else {
+    let (Some(me), Some(bind)) = (cluster.index_of(&key), bind_of(config)) else {
         return Err(Finding::Failure(
             format!("the key {key} is not in the validator file"),
             "check key_file; if a later epoch adds this node, give it with --epoch".into(),
@@ -96,14 +110,13 @@ async fn probe<'a>(config: &'a Config, file: &NodeFile) -> Result<Prober<'a>, Fi
     if let Some(entry) = cluster.unresolved().iter().find(|it| is_listed(it.placeholder)) {
         return Err(Finding::Failure(
             format!(
-                "`{}` in the validator file does not resolve to one address of its own",
+                "`{}` in the validator file does not resolve to one address of its own within 3 s",
                 entry.name
             ),
             "correct the name or its DNS record; the node starts, and goes on looking it up".into(),
         ));
     }
     let listed = cluster.address(me, now());
-    let bind = config.bind.or(config.public_address.map(bind_for)).unwrap_or(usual);
     let (batched, socket) = match listen_on(bind, config) {
         Ok(sockets) => sockets,
         Err(error) => return Err(cannot_bind(file, bind, error).await),

@@ -1,5 +1,6 @@
 //! Faults in the set-up that would otherwise show only as silence: another wire format, a feed that is not allowed, a
-//! socket that is not where the peers send, and peers that have forgotten a block which the node needs.
+//! socket that is not where the peers send, peers of an IP version that the node lacks, and peers that have forgotten a
+//! block which the node needs.
 //!
 //! The evidence can be forged or replayed, so it is only told to the operator, and decides nothing.
 
@@ -9,6 +10,7 @@ use std::time::Duration;
 
 use kestrel_protocol::{Cluster, Greeting, GreetingStep, Link, Protocol, Time, WIRE_VERSION};
 
+use crate::net::ip_versions::ip_version_advice;
 use crate::net::listener::address_advice;
 use crate::quic::is_other_format;
 
@@ -21,6 +23,9 @@ const LIFETIME: Duration = Duration::from_secs(5);
 /// How long all upstreams, or all other members, must have been silent.
 const SILENCE: Duration = Duration::from_secs(3);
 
+/// How often the system is asked for routes. It is shorter than a warning's lifetime.
+const ROUTES_PERIOD: Duration = Duration::from_secs(3);
+
 const LOG_PERIOD: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -29,6 +34,7 @@ enum Fault {
     RefusedFollower,
     SilentUpstreams,
     OtherAddress,
+    OtherIpVersion,
     ForgottenByPeers,
     KeeperFile,
 }
@@ -134,6 +140,16 @@ impl Warnings {
         let is_deaf = has_peers && link.out.members_silence(now) >= patience;
         match link.own_address().filter(|_| is_deaf).and_then(|it| address_advice(it, bound)) {
             Some(advice) => warning.raise(now, format!("no member is heard: {advice}")),
+            None => warning.ends = now,
+        }
+    }
+
+    pub(super) fn note_routes(&mut self, now: Time, link: &Link, bound: SocketAddr) {
+        let Some(warning) = self.if_due(now, Fault::OtherIpVersion) else { return };
+        warning.next_look = now + ROUTES_PERIOD;
+        let me = link.me().filter(|_| link.env.is_member());
+        match me.and_then(|me| ip_version_advice(link.cluster(), me, bound, now)) {
+            Some(advice) => warning.raise(now, advice),
             None => warning.ends = now,
         }
     }

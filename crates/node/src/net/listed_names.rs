@@ -5,22 +5,30 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
-use std::thread::{self, JoinHandle};
+use std::net::SocketAddr;
+use std::time::Duration;
 
 use kestrel_protocol::{Link, Time, Unresolved, is_unicast};
 
 use crate::net::host_name::{port_of_name, resolve_address};
-use crate::net::resolver::{LOOKUP_PERIOD, source_ip};
+use crate::net::lookups::Lookups;
+use crate::net::resolver::{LOOKUP_PERIOD, own_ip_towards};
+
+/// How long reading a file waits for all its names. A silent name server takes 10 s to fail.
+const PATIENCE: Duration = Duration::from_secs(3);
 
 /// The address of each entry, given as it is `written`, and the names among those that have got a placeholder.
 /// It fails only for a mistake in the file itself.
 pub(crate) fn resolve_entries(
     written: &[&str],
-    look_up: impl Fn(&str) -> io::Result<SocketAddr>,
+    look_up: impl Fn(&str) -> io::Result<SocketAddr> + Send + Sync + 'static,
 ) -> io::Result<(Vec<SocketAddr>, Vec<Unresolved>)> {
-    let look_up = |name| look_up(name).and_then(|found| single_host(name, found));
-    let found = BTreeMap::from_iter(written.iter().filter_map(|&it| Some((it, look_up(it).ok()?))));
+    let lookups = Lookups::new(move |name| single_host(name, look_up(name)?));
+    lookups.ask(written.iter().copied().filter(|it| it.parse::<SocketAddr>().is_err()));
+    let answers = lookups.take(PATIENCE);
+    let address_of =
+        |text: &str| text.parse().ok().or_else(|| answers.get(text)?.as_ref().ok().copied());
+    let found = BTreeMap::from_iter(written.iter().filter_map(|&it| Some((it, address_of(it)?))));
     let all = Vec::from_iter(found.values().copied());
     let settle = |(name, it)| Some((name, as_peers_see(name, it, &all, written.len()).ok()?));
     let found = BTreeMap::from_iter(found.into_iter().filter_map(settle));
@@ -70,70 +78,70 @@ fn as_peers_see(
     if !found.ip().is_loopback() || is_meant(name) || is_all_local() {
         return Ok(found);
     }
-    let any = |to: SocketAddr| match to {
-        SocketAddr::V4(_) => IpAddr::from(Ipv4Addr::UNSPECIFIED),
-        SocketAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
-    };
-    let own = elsewhere().find_map(|&to| source_ip(any(to), to).ok());
+    let own = elsewhere().find_map(|&to| own_ip_towards(to).ok());
     own.map(|ip| (ip, found.port()).into()).ok_or_else(|| {
         io::Error::other(format!("`{name}` is this machine, which has no route to any peer"))
     })
 }
 
-/// What each name's lookup has given, by its placeholder.
-type Found = Vec<(SocketAddr, io::Result<SocketAddr>)>;
-
-/// Looks the unresolved names up again, on a thread that nobody waits for.
-#[derive(Default)]
+/// Looks the unresolved names up again, in rounds. A round does not wait for a name beyond its period.
 pub(crate) struct NameRetries {
-    lookup: Option<JoinHandle<Found>>,
+    lookups: Lookups,
+    /// Whether this round's answers are still to be taken.
+    is_asking: bool,
     due_at: Time,
-    /// Only the failures of the first try are logged.
-    has_tried: bool,
+    /// Only the first failure of each name is logged.
+    failed: BTreeSet<String>,
+}
+
+impl Default for NameRetries {
+    fn default() -> Self {
+        let lookups = Lookups::new(|name| single_host(name, resolve_address(name)?));
+        Self { lookups, is_asking: false, due_at: Time::default(), failed: BTreeSet::new() }
+    }
 }
 
 impl NameRetries {
     pub(crate) fn poll(&mut self, link: &mut Link, now: Time) {
-        if let Some(lookup) = self.lookup.take_if(|it| it.is_finished()) {
-            for (placeholder, found) in lookup.join().unwrap_or_default() {
-                match found {
-                    Ok(address) => link.resolve(placeholder, address),
-                    Err(_) if self.has_tried => {}
-                    Err(error) => {
-                        tracing::warn!(%error, shown_as = %placeholder, "a validator counts as down until its name resolves");
-                    }
-                }
-            }
-            (self.has_tried, self.due_at) = (true, now + LOOKUP_PERIOD);
+        let is_due = now >= self.due_at && !link.cluster().unresolved().is_empty();
+        if self.is_asking && (is_due || self.lookups.are_all_answered()) {
+            self.is_asking = false;
+            self.take_answers(link, now);
         }
-        let cluster = link.cluster();
-        if !cluster.unresolved().is_empty() && self.lookup.is_none() && now >= self.due_at {
-            let is_needed = |it: &&Unresolved, listed: &[_]| listed.contains(&it.placeholder);
-            let heard = cluster.known().filter(|&it| cluster.hears(it, now));
-            let listed = Vec::from_iter(heard.map(|it| cluster.listed_address(it, now)));
-            let names = cluster.unresolved().iter().filter(|it| is_needed(it, &listed));
-            let names = Vec::from_iter(names.cloned());
-            self.due_at = now + LOOKUP_PERIOD;
-            if !names.is_empty() {
-                let thread = thread::Builder::new().name("kestrel-resolve".into());
-                self.lookup = thread.spawn(move || look_up_again(&names, &listed)).ok();
+        if is_due {
+            let listed = listed_addresses(link, now);
+            let names = link.cluster().unresolved().iter();
+            let needed = names.filter(|it| listed.contains(&it.placeholder));
+            self.lookups.ask(needed.map(|it| it.name.as_str()));
+            (self.is_asking, self.due_at) = (true, now + LOOKUP_PERIOD);
+        }
+    }
+
+    /// Takes a round's answers together, since what a loopback address stands for depends on the others.
+    fn take_answers(&mut self, link: &mut Link, now: Time) {
+        let (mut answers, listed) =
+            (self.lookups.take(Duration::ZERO), listed_addresses(link, now));
+        let known = listed.iter().chain(answers.values().flatten()).copied();
+        let known = Vec::from_iter(known.filter(|&it| !Unresolved::is_placeholder(it)));
+        for Unresolved { name, placeholder } in link.cluster().unresolved().to_vec() {
+            let Some(found) = answers.remove(&name) else { continue };
+            match found.and_then(|found| as_peers_see(&name, found, &known, listed.len())) {
+                Ok(address) => link.resolve(placeholder, address),
+                Err(_) if self.failed.contains(&name) => {}
+                Err(error) => {
+                    self.failed.insert(name);
+                    tracing::warn!(%error, shown_as = %placeholder, "a validator counts as down until its name resolves");
+                }
             }
         }
     }
 }
 
-fn look_up_again(names: &[Unresolved], listed: &[SocketAddr]) -> Found {
-    let look_up = |name: &str| resolve_address(name).and_then(|found| single_host(name, found));
-    let found = Vec::from_iter(names.iter().map(|it| look_up(&it.name)));
-    let known = listed.iter().chain(found.iter().flatten()).copied();
-    let known = Vec::from_iter(known.filter(|&it| !Unresolved::is_placeholder(it)));
-    let settle = |(it, found): (&Unresolved, io::Result<_>)| {
-        (
-            it.placeholder,
-            found.and_then(|found| as_peers_see(&it.name, found, &known, listed.len())),
-        )
-    };
-    names.iter().zip(found).map(settle).collect()
+/// The listed address of each validator that the node hears.
+fn listed_addresses(link: &Link, now: Time) -> Vec<SocketAddr> {
+    let cluster = link.cluster();
+    let heard = cluster.known().filter(|&it| cluster.hears(it, now));
+    heard.map(|it| cluster.listed_address(it, now)).collect()
 }
 
 #[cfg(test)]
@@ -143,6 +151,10 @@ mod tests {
     /// The entries' addresses, with `?` for a placeholder.
     fn resolved(written: &[&str]) -> io::Result<Vec<String>> {
         let look_up = |text: &str| {
+            if text.starts_with("silent") {
+                std::thread::sleep(Duration::from_secs(10));
+            }
+            let text = text.replace("silent", "192.0.2.2");
             let text = text.replace("own", "127.0.1.1").replace("localhost", "127.0.0.1");
             let text = text.replace("parked", "127.0.0.1").replace("blocked", "0.0.0.0");
             text.replace("peer", "192.0.2.1").parse().map_err(io::Error::other)
@@ -163,6 +175,15 @@ mod tests {
         assert_eq!(resolved(&["peer:1", "192.0.2.1:1"]).unwrap(), ["?", "192.0.2.1:1"]);
         assert_eq!(resolved(&["peer:1", "peer:1"]).unwrap(), ["192.0.2.1:1"; 2]);
         assert!(resolved(&["peer:1", "gone"]).is_err());
+    }
+
+    // Bug 2030.
+    #[test]
+    fn names_that_are_slow_to_resolve_hold_up_no_other_and_are_left_to_the_running_node() {
+        assert_eq!(
+            resolved(&["silent:1", "silent:2", "peer:1"]).unwrap(),
+            ["?", "?", "192.0.2.1:1"]
+        );
     }
 
     // Bug 1011. Every machine has a route to 0.0.0.0.

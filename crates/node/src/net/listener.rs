@@ -140,19 +140,26 @@ pub fn bind_for(address: SocketAddr) -> SocketAddr {
 /// fix. NAT may make up for the difference, so say this only of a node that hears nobody.
 pub fn address_advice(expected: SocketAddr, bound: SocketAddr) -> Option<String> {
     let (ip, own) = (expected.ip().to_canonical(), bound.ip().to_canonical());
-    let covers_ip = own == ip || (own.is_unspecified() && (own.is_ipv6() || ip.is_ipv4()));
-    let cause = if !covers_ip || bound.port() != expected.port() {
-        format!("it listens on {bound}; correct `bind`")
+    let covers_ip = own == ip || (own.is_unspecified() && covers_version(bound, ip));
+    let (cause, fix) = if !covers_ip || bound.port() != expected.port() {
+        (format!("it listens on {bound}"), "correct `bind`")
     } else if UdpSocket::bind((ip, 0)).is_err_and(|it| it.kind() == io::ErrorKind::AddrNotAvailable)
     {
-        "this machine does not have that address; forward it here".into()
+        ("this machine does not have that address".into(), "forward it")
     } else {
         return None;
     };
     Some(format!(
-        "peers send this node's packets to {expected}, and {cause}, or if the node has moved, set \
+        "peers send this node's packets to {expected}, and {cause}; if that address is forwarded here, as to \
+         a container, the forwarding host may hold stale flows to the node's former private address, so delete \
+         them there (`conntrack -D -p udp`); if it is not, {fix}, or if the node has moved, set \
          `public_address` to where they reach it now"
     ))
+}
+
+/// Whether a socket that is `bound` there serves the IP version of `ip`.
+pub(super) fn covers_version(bound: SocketAddr, ip: IpAddr) -> bool {
+    bound.ip() == Ipv6Addr::UNSPECIFIED || bound.ip().to_canonical().is_ipv4() == ip.is_ipv4()
 }
 
 pub(crate) fn every_interface() -> IpAddr {

@@ -5,12 +5,14 @@
 //! offload (GRO), which pass several datagrams for one peer through the kernel as one buffer.
 
 pub(crate) mod host_name;
+pub(crate) mod ip_versions;
 pub(crate) mod link_watch;
 #[cfg(target_os = "linux")]
 mod linux_controls;
 pub(crate) mod listed_names;
 pub(crate) mod listener;
 mod load;
+mod lookups;
 mod message;
 pub(crate) mod moves_record;
 #[cfg_attr(target_os = "linux", path = "linux.rs")]

@@ -5,7 +5,7 @@
 //! finds the address from which this node would reach the upstream, since this node may have moved too (F1).
 
 use std::collections::BTreeSet;
-use std::net::{IpAddr, SocketAddr, ToSocketAddrs, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
 use std::str::FromStr;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
@@ -234,10 +234,18 @@ fn look_up(name: impl ToSocketAddrs, bound: SocketAddr) -> io::Result<Found> {
 }
 
 /// The source that the system gives a datagram for `to`. Connecting a UDP socket sends nothing.
-pub(super) fn source_ip(bound: IpAddr, to: SocketAddr) -> io::Result<IpAddr> {
+fn source_ip(bound: IpAddr, to: SocketAddr) -> io::Result<IpAddr> {
     let socket = UdpSocket::bind((bound, 0))?;
     socket.connect(to)?;
     Ok(socket.local_addr()?.ip().to_canonical())
+}
+
+/// The same for a socket that listens on every interface.
+pub(super) fn own_ip_towards(to: SocketAddr) -> io::Result<IpAddr> {
+    match to {
+        SocketAddr::V4(_) => source_ip(Ipv4Addr::UNSPECIFIED.into(), to),
+        SocketAddr::V6(_) => source_ip(Ipv6Addr::UNSPECIFIED.into(), to),
+    }
 }
 
 /// Such an address is likely to be behind a NAT, and may be another host's in the upstream's network.

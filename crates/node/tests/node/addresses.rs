@@ -200,3 +200,17 @@ fn advice_is_given_for_each_socket_that_cannot_hear_its_address_and_for_no_other
         assert!(advice.zip(cause).is_none_or(|(advice, cause)| advice.contains(cause)));
     }
 }
+
+// Bug 2032. Nothing is sent: the advice only tries to bind the address.
+#[test]
+fn a_node_behind_a_forwarded_port_is_told_of_its_hosts_stale_flows() {
+    for bound in ["0.0.0.0:9", "0.0.0.0:8"] {
+        let advice =
+            address_advice("192.0.2.1:9".parse().unwrap(), bound.parse().unwrap()).unwrap();
+        let (if_forwarded, _) = advice.split_once("if it is not").expect(&advice);
+        assert!(
+            if_forwarded.contains("conntrack -D") && !if_forwarded.contains("forward it"),
+            "{advice}"
+        );
+    }
+}
