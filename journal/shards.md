@@ -71,6 +71,16 @@ So one extra check, or two draws that change places, shows.
 Two pairs of profiles were taken at the same moment. The packet thread had 3.5% fewer samples with the shard at the median stake, and 2.3% more at the top.
 Taking and noting progress, which is the only new work for each batch, was 0.7% of that thread. The highest rate was not measured, since the machine was full.
 
+**Release builds on a quiet machine cost 4 to 8% more than `cc66ecaa`.** Each ran three times, alternately, on 32 cores of an AMD EPYC without GFNI, as `kestrel bench --only ROLE --slots 40`.
+The two commits are 105 apart, so this does not isolate the shard. The leader, which the shard hardly touches, rose as much. No profile was taken. Nor was it traced why that machine takes over twice the documented times.
+
+| CPU ms for a block, in the order of the runs | `cc66ecaa` | `a9f335d2` | medians |
+| --- | --- | --- | --- |
+| median stake, 8 MB | 166, 157, 179 | 158, 179, 182 | +7.8% |
+| most stake | 822, 832, 811 | 856, 782, 895 | +4.2% |
+| leader | 485, 498, 474 | 516, 501, 532 | +6.5% |
+| median stake, 16 lanes of 250 kB every 50 ms, on 4 cores | 7.10, 7.55, 7.46 | 7.87, 8.47, 7.82 | +5.4% |
+
 **The seam bears a delay.** In an experiment the core heard every report 2 ms late, still on one thread ([`late-reports.patch`](unmerged)). All five promises held in six scenarios, and in 60 random ones of `kestrel sim --explore`.
 
 | one run each | p50 and p99 in ms: inline; late | signature checks: inline | late | late, and mended |
