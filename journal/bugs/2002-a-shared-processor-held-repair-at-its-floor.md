@@ -30,3 +30,5 @@ At first a new process lost its longer rests too. `a_node_that_restarts_near_the
 
 **What is left.** A trace of one of the worst runs showed a node that ran only every 28 ms, and was often over 30 ms behind its socket. Repair then stays at its floor, or below it when sets fall short, and a round can spend only 15 ms of its pace.
 That is a node without the processor to spare, as in [bug 725](725-a-busy-node-hardly-caught-up.md). A transport there still loses blocks that its peers keep only in memory.
+
+Two later runs of the sixteen transports at 24 MB/s, with a release build on five cores, could not tell. Other work ran beside them, and the other nodes had only 83 and 98% of their deliveries on time.

@@ -19,4 +19,4 @@ Dropping the slot's waiting sets as well would have let repair fetch them again 
 fails at random. None of 160 seeds stalled or failed a write. Reading the queue found [bug 1410](1410-a-put-off-set-was-queued-twice.md), which is younger than this one. So the bug was neither reproduced nor ruled out, and has no marked test.
 
 **Since then.** `Error::DiskFault` has the error of the write that began the fault, so another report could be traced. The explorer now fails any disk fault that its disk has not caused, which is this bug's symptom.
-It has shown none in 1,850 seeds of a study and over 4,000 more. A wanted 20,000 has not been reached. The real run's folder was in memory on a busy machine, and may truly have been full.
+It has shown none in 1,850 seeds of a study and about 10,000 more. A wanted 20,000 has not been reached. The real run's folder was in memory on a busy machine, and may truly have been full.
