@@ -234,3 +234,6 @@ Six failed: both searches, the tests of a ticket that is used again and of a par
 
 The checker no longer says that a node which lacks a rooted block "was not ready at the end, though it had caught up". A second reader kept that: the same failed read fails the run for durability.
 The same reader kept three changes of scripts. That of 1322 waits for a delay that D8 documents. That of 761 leaves out the same one block when a slot was skipped. That of 750 still runs, under bug 2210.
+
+Two tests of the audit follow deliberate changes, and assert what they did. That of a narrow hop also expects the status's new `spoils_batches` to be false.
+That of a small block declares links of 1 Gbit/s, which is what an undeclared link used to count as (bug 750). Neither has had a second reader.

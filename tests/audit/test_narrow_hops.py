@@ -80,7 +80,7 @@ def test_a_hop_that_loses_long_packets_is_named_at_both_ends(make_cluster, narro
     wait_for(lambda: gauges(cluster, 3) == [3, 1], "node 3 to blame its link")
     assert doctor(behind) == (label, text)
     assert text in kestrel(behind, "status") and text in (behind.folder / "log").read_text()
-    only_one = {"wide": 2, "narrow": [cluster.address(3)], "own_link": False}
+    only_one = {"wide": 2, "narrow": [cluster.address(3)], "own_link": False, "spoils_batches": False}
     wait_for(lambda: paths(others[0]) == only_one, "node 0 to blame one path")
     label, text = doctor(others[0])
     assert label == "FAIL" and cluster.address(3) in text and gauges(cluster, 0) == [1, 0]

@@ -87,7 +87,7 @@ def test_each_shred_comes_once_and_from_its_parent_in_the_tree(make_cluster):
 
 
 def test_a_small_block_comes_from_its_leader_and_is_not_relayed(make_cluster):
-    cluster = make_cluster([1000] * 3, rogue=True, leaders=[0], direct=True).start()
+    cluster = make_cluster([1000] * 3, rogue=True, leaders=[0], direct=True, link_mbit=1000).start()
     rogue, recipe = cluster.rogue, [[1, 20_000]]
     cluster.root = cluster.publish(cluster.nodes[0], None, recipe)
     cluster.wait_complete(cluster.root)
