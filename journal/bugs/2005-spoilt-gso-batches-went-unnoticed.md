@@ -14,3 +14,6 @@
 | let one whole batch clear a path | A kernel that spoils nine batches in ten would nearly always pass. |
 | let echoes be batched like any datagrams | A peer's kernel would be blamed on this one. |
 | start without GSO until it is proved | Every sound node would pay at each start, when it has most to catch up. |
+
+**A fault of the first fix.** It began each check with a batch, and took that for proof of a wide path too. The audit's tunnel without ICMP then passed for wide, in five runs of five.
+Linux probably sends a batch without "don't fragment", so that the router cuts it up where it drops a lone datagram. A lone probe now comes first, as it used to.
