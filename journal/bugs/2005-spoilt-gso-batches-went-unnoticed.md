@@ -17,3 +17,4 @@
 
 **A fault of the first fix.** It began each check with a batch, and took that for proof of a wide path too. The audit's tunnel without ICMP then passed for wide, in five runs of five.
 Linux probably sends a batch without "don't fragment", so that the router cuts it up where it drops a lone datagram. A lone probe now comes first, as it used to.
+That took a node to 6.9 kB a second of probes, against a bound of 5. So sound batches are tried only in every other round, and a new fault is found within about 25 s.

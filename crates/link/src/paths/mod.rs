@@ -38,13 +38,15 @@ pub struct Paths {
     in_turn: Vec<ValidatorIndex>,
     /// The peers of [`PathReport::narrow`].
     narrow: Vec<ValidatorIndex>,
+    /// Whether the round before has found batches sound. They cost twice what the width does, so this one leaves them out.
+    has_passed_batches: bool,
     report: PathReport,
 }
 
 impl Default for Paths {
     fn default() -> Self {
-        let (checks, in_turn, narrow, report) = Default::default();
-        Self { wake_at: Time::NEVER, turn: 0, checks, in_turn, narrow, report }
+        let (checks, in_turn, narrow, has_passed_batches, report) = Default::default();
+        Self { wake_at: Time::NEVER, turn: 0, checks, in_turn, narrow, has_passed_batches, report }
     }
 }
 
@@ -92,7 +94,9 @@ impl Paths {
         self.turn += 1;
         let again = self.narrow.iter().filter(|peer| peers.contains(peer)).take(PEERS_PER_ROUND);
         for &peer in again.chain(&self.in_turn) {
-            self.checks.insert(peer, PathCheck::new(env.now, out.rng.u64(..)));
+            let mut check = PathCheck::new(env.now, out.rng.u64(..));
+            check.tries_batches = !self.has_passed_batches;
+            self.checks.insert(peer, check);
         }
     }
 
@@ -105,8 +109,9 @@ impl Paths {
             false => Some(env.cluster.address(peer, env.now)),
         };
         let addresses = self.narrow.iter().filter_map(address).collect();
-        let spoils_batches =
-            PathCheck::are_batches_spoilt(checks.values()).unwrap_or(self.report.spoils_batches);
+        let are_spoilt = PathCheck::are_batches_spoilt(checks.values());
+        self.has_passed_batches = are_spoilt == Some(false);
+        let spoils_batches = are_spoilt.unwrap_or(self.report.spoils_batches);
         self.report = PathReport {
             spoils_batches,
             ..PathReport::new(found(PathWidth::Wide).count(), addresses)
