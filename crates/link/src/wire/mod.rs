@@ -2,6 +2,7 @@
 
 pub mod age;
 pub mod booking;
+pub mod class;
 pub mod feedback;
 mod fields;
 pub mod freshness;
