@@ -59,6 +59,8 @@ pub struct NodeFile {
     #[serde(default, deserialize_with = "Size::as_usize")]
     socket_buffer_bytes: Option<usize>,
     offloads: Option<bool>,
+    #[serde(default, deserialize_with = "Size::as_usize")]
+    max_datagram_bytes: Option<usize>,
     turn_us: Option<u64>,
     max_send_threads: Option<usize>,
     max_worker_threads: Option<usize>,
@@ -247,6 +249,7 @@ impl NodeFile {
         config.max_root_age = self.max_root_age_ms.map(Duration::from_millis);
         config.socket_buffer_bytes = self.socket_buffer_bytes.unwrap_or(config.socket_buffer_bytes);
         config.offloads = self.offloads.unwrap_or(config.offloads);
+        config.max_datagram_bytes = self.max_datagram_bytes.unwrap_or(config.max_datagram_bytes);
         config.turn = self.turn_us.map_or(config.turn, Duration::from_micros);
         config.max_worker_threads = self.max_worker_threads.unwrap_or(config.max_worker_threads);
         config.max_send_threads = self.max_send_threads.unwrap_or(config.max_send_threads);

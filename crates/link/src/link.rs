@@ -20,8 +20,8 @@ use crate::io::outcome::DropReason;
 use crate::io::outputs::{Outputs, Transmit};
 use crate::io::run::Parcel;
 use crate::moves::{Moved, Moves, PeersTime, Twin};
-use crate::paths::Paths;
 use crate::paths::report::PathReport;
+use crate::paths::{self, Paths};
 use crate::peers::Peers;
 use crate::rate_limiter::RateLimiter;
 use crate::signature_budget::SignatureBudget;
@@ -204,6 +204,17 @@ impl Link {
     /// real network should call this. The node echoes its peers' probes either way.
     pub fn watch_paths(&mut self) {
         self.paths.start(&self.env, &mut self.out);
+    }
+
+    /// Says how long a datagram this node's interface carries and its operator allows. Until then it is the usual size.
+    pub fn limit_datagrams(&mut self, size: usize) {
+        self.out.sizes.set_limit(size);
+    }
+
+    /// Where this node's upstreams are, or else the other members.
+    pub fn peer_addresses(&self) -> Vec<SocketAddr> {
+        let peers = paths::peers(&self.env, &self.out).into_iter();
+        peers.filter_map(|peer| paths::address(&self.env, &self.out, peer)).collect()
     }
 
     /// What the latest round of those checks has found.

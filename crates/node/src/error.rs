@@ -4,7 +4,8 @@ use std::io;
 use std::net::SocketAddr;
 
 use kestrel_protocol::{
-    BadCluster, FetchError, ForgetError, OpenError, PublishError, RootError, VoteError,
+    BadCluster, FetchError, ForgetError, GREATEST_SIZE, LEAST_SIZE, OpenError, PublishError,
+    RootError, VoteError,
 };
 use kestrel_shred::{BlockId, BlockRef, Lane, Lanes, PublicKey, Slot};
 
@@ -37,6 +38,10 @@ pub enum StartError {
         "max_root_age must be longer than a slot, which is {0:?}, or the node could not stay current"
     )]
     MaxRootAge(std::time::Duration),
+    #[error(
+        "max_datagram_bytes is {0}, and must be from {LEAST_SIZE} to {GREATEST_SIZE}; it is the MTU less 28 bytes, or less 48 over IPv6"
+    )]
+    MaxDatagramBytes(usize),
     #[error(
         "the validator file has {file} lanes, and the data folder was made for {folder}; a cluster's lanes cannot change, so correct the file or make a new folder (`kestrel format`)"
     )]

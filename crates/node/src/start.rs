@@ -20,6 +20,7 @@ use crate::error::StartError;
 use crate::files;
 use crate::keeper_file::KeeperFile;
 use crate::layers::Layers;
+use crate::net::interface::InterfaceWatch;
 use crate::net::link_watch::LinkWatch;
 use crate::net::listed_names::NameRetries;
 use crate::net::listener::{
@@ -151,6 +152,7 @@ fn launch(
         readers,
         outbox,
         link_watch,
+        interface: InterfaceWatch::new(config.max_datagram_bytes),
         names,
         moves,
         keeper_file,

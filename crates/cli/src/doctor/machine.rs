@@ -7,7 +7,7 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 
 use kestrel_node::Config;
-use kestrel_node::net::Socket;
+use kestrel_node::net::{Socket, route_mtu};
 use kestrel_protocol::{Cluster, MAX_BLOCK_BYTES, MAX_DATAGRAM_BYTES, Time};
 
 use super::Finding;
@@ -68,21 +68,6 @@ fn judge_mtu(mtu: usize, peer: SocketAddr) -> Finding {
 /// The longest datagram, with its IP and UDP headers.
 fn packet_bytes(peer: SocketAddr) -> usize {
     MAX_DATAGRAM_BYTES + if peer.is_ipv4() { 28 } else { 48 }
-}
-
-/// The MTU of the route to `peer`. Connecting a UDP socket sends nothing: it only looks up the
-/// route.
-#[cfg(target_os = "linux")]
-fn route_mtu(peer: SocketAddr) -> io::Result<usize> {
-    use rustix::net::sockopt::{ip_mtu, ipv6_mtu};
-    let socket = std::net::UdpSocket::bind(if peer.is_ipv4() { "0.0.0.0:0" } else { "[::]:0" })?;
-    socket.connect(peer)?;
-    Ok(if peer.is_ipv4() { ip_mtu(&socket) } else { ipv6_mtu(&socket) }? as usize)
-}
-
-#[cfg(not(target_os = "linux"))]
-fn route_mtu(_: SocketAddr) -> io::Result<usize> {
-    Err(io::ErrorKind::Unsupported.into())
 }
 
 /// Judges this machine's clock by how far the peers' clocks are ahead of it. With no such figures,

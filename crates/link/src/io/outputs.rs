@@ -17,6 +17,7 @@ use crate::io::counters::{Counter, Counters};
 use crate::io::env::Env;
 use crate::io::outcome::{Accepted, DropReason};
 use crate::io::run::{Contents, Parcel, Run};
+use crate::paths::sizes::Sizes;
 use crate::peers::Peers;
 use crate::policy::{STANDING_QUEUE, USABLE_SHARE};
 use crate::rate_limiter::{Rate, RateLimiter};
@@ -91,6 +92,7 @@ pub struct Outputs {
     auth: Authenticator,
     pub peers: Peers,
     pub gauge: Gauge,
+    pub sizes: Sizes,
     pub clocks: PeerClocks,
     pub(crate) asked: AskedSlots,
     /// While this node is a follower, the peers that it asks in place of the members.
@@ -134,6 +136,7 @@ impl Outputs {
             link: RateLimiter::default(),
             measured_link: RateLimiter::default(),
             gauge: Gauge::new(now),
+            sizes: Sizes::default(),
             link_wanted_until: now,
             votes_wait_until: now,
             last_nonce: now,
@@ -457,6 +460,7 @@ impl Outputs {
         self.auth.forget_peer(peer);
         self.peers.forget_peer(peer);
         self.clocks.forget_peer(peer);
+        self.sizes.forget_peer(peer);
         self.parcels.retain(|parcel| parcel.to != peer);
     }
 

@@ -7,9 +7,11 @@
 
 pub mod check;
 pub mod report;
+pub mod sizes;
 
 use std::collections::BTreeMap;
 use std::mem::take;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use self::check::{PathCheck, PathWidth};
@@ -84,9 +86,7 @@ impl Paths {
     }
 
     fn begin_round(&mut self, env: &Env, out: &mut Outputs) {
-        let members = env.cluster.epoch_at(env.now).members().iter().map(|member| member.index);
-        let others = || members.filter(|&peer| env.me.is_some_and(|me| me != peer)).collect();
-        let peers: Vec<_> = out.upstreams.clone().unwrap_or_else(others);
+        let peers = peers(env, out);
         // Neighbours in the list may share a site, so a round's peers are spread over all of it.
         let count = peers.len().min(PEERS_PER_ROUND);
         let places = (0..count).map(|nth| (self.turn + nth * peers.len() / count) % peers.len());
@@ -104,11 +104,7 @@ impl Paths {
         let checks = take(&mut self.checks);
         let found = |width| checks.iter().filter(move |(_, check)| check.width() == Some(width));
         self.narrow = found(PathWidth::Narrow).map(|(&peer, _)| peer).collect();
-        let address = |&peer: &ValidatorIndex| match peer.is_guest() {
-            true => out.guests().get(peer).map(|guest| guest.address),
-            false => Some(env.cluster.address(peer, env.now)),
-        };
-        let addresses = self.narrow.iter().filter_map(address).collect();
+        let addresses = self.narrow.iter().filter_map(|&it| address(env, out, it)).collect();
         let are_spoilt = PathCheck::are_batches_spoilt(checks.values());
         self.has_passed_batches = are_spoilt == Some(false);
         let spoils_batches = are_spoilt.unwrap_or(self.report.spoils_batches);
@@ -131,5 +127,19 @@ impl Paths {
     pub fn forget_peer(&mut self, peer: ValidatorIndex) {
         self.checks.remove(&peer);
         self.narrow.retain(|&narrow| narrow != peer);
+    }
+}
+
+/// The peers whose paths this node checks: its upstreams, or else the other members.
+pub(crate) fn peers(env: &Env, out: &Outputs) -> Vec<ValidatorIndex> {
+    let members = env.cluster.epoch_at(env.now).members().iter().map(|member| member.index);
+    let others = || members.filter(|&peer| env.me.is_some_and(|me| me != peer)).collect();
+    out.upstreams.clone().unwrap_or_else(others)
+}
+
+pub(crate) fn address(env: &Env, out: &Outputs, peer: ValidatorIndex) -> Option<SocketAddr> {
+    match peer.is_guest() {
+        true => out.guests().get(peer).map(|guest| guest.address),
+        false => Some(env.cluster.address(peer, env.now)),
     }
 }

@@ -12,6 +12,7 @@ use crate::disk::threads::DiskThreads;
 use crate::hook::{Hook, Wire};
 use crate::keeper_file::KeeperFile;
 use crate::layers::Layers;
+use crate::net::interface::InterfaceWatch;
 use crate::net::link_watch::LinkWatch;
 use crate::net::listed_names::NameRetries;
 use crate::net::listener::Listener;
@@ -33,6 +34,7 @@ pub(crate) struct Machine {
     /// Packets wait here until the end of the turn.
     pub(crate) outbox: Outbox,
     pub(crate) link_watch: LinkWatch,
+    pub(crate) interface: InterfaceWatch,
     pub(crate) names: NameRetries,
     pub(crate) moves: MovesRecord,
     pub(crate) keeper_file: KeeperFile,

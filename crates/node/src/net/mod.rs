@@ -5,6 +5,7 @@
 //! offload (GRO), which pass several datagrams for one peer through the kernel as one buffer.
 
 pub(crate) mod host_name;
+pub(crate) mod interface;
 pub(crate) mod ip_versions;
 pub(crate) mod link_watch;
 #[cfg(target_os = "linux")]
@@ -25,6 +26,7 @@ pub(crate) mod resolver;
 mod sending;
 pub(crate) mod socket;
 
+pub use interface::{interface_size, route_mtu};
 pub(crate) use message::Ends;
 pub use message::{BATCH, GsoBatch};
 pub use socket::{Inbox, Socket};

@@ -324,6 +324,9 @@ impl Link {
 
     /// When the datagram arrives, before jitter, or `None` if it is dropped or lost.
     fn travel(&mut self, now: Micros, to: usize, len: usize) -> Option<Micros> {
+        if self.network.script.scenario.network.datagram_bytes().is_some_and(|most| len > most) {
+            return None;
+        }
         let left = self.egress.pass(now, len, self.network.capacity(self.node, now))?;
         let penalty = self.network.penalty(self.node, to, now)?;
         let loss = self.network.loss_after(now)[usize::from(self.lost_last)];

@@ -72,6 +72,14 @@ fn a_packet_takes_the_time_of_the_tighter_of_a_links_two_limits_each_way() {
 }
 
 #[test]
+fn a_link_loses_the_datagrams_that_exceed_its_mtu() {
+    for (keys, fits) in [("", 1472), ("mtu = 1280", 1252), ("mtu = 9000", 8972)] {
+        let link = &mut links(keys)[0];
+        assert_eq!([fits, fits + 1].map(|len| link.send(0, 1, len).count()), [1, 0]);
+    }
+}
+
+#[test]
 fn control_packets_are_named_after_their_messages() {
     use kestrel_protocol::{Message, Nonce, Request};
     let link = &mut links("")[0];

@@ -24,7 +24,7 @@ pub use crate::ModelStore as Disk;
 use kestrel_protocol::{
     Action, Authenticator, Body, Cluster, Counter, EpochSpec, Event, Greeting, Identity,
     MAX_DATAGRAM_BYTES, NodeKeys, Protocol, Query, Recovered, Time, Transmit, TreeCompute,
-    Uncached, Validator, ValidatorFile, ValidatorIndex, Write,
+    Uncached, Validator, ValidatorFile, ValidatorIndex, Write, size_at_mtu,
 };
 use kestrel_shred::{
     BlockRef, ClusterId, CodedSet, PublicKey, SecretKey, Shredder, SignRequest, Slot,
@@ -210,6 +210,10 @@ pub struct Net {
     /// has connected it. So it tells a node that is behind nothing of what that lacks.
     pub names_roots: bool,
     recording: Option<Vec<Sent>>,
+    /// The MTU of the narrowest hop from one node to another, which drops longer packets in silence. No node is told.
+    pub hop_mtu: fn(usize, usize) -> usize,
+    /// The MTU of each node's interface, if that is not 1,500.
+    mtus: BTreeMap<usize, usize>,
     /// The node that has each key. A node may have another index for it.
     numbers: BTreeMap<PublicKey, usize>,
     flights: Flights,
@@ -249,6 +253,8 @@ impl Net {
             stray_greetings: None,
             names_roots: false,
             recording: None,
+            hop_mtu: |_, _| usize::MAX,
+            mtus: BTreeMap::new(),
             numbers: BTreeMap::new(),
             flights: Flights::default(),
             rng: fastrand::Rng::with_seed(1 + seed()),
@@ -279,6 +285,7 @@ impl Net {
         let mut protocol =
             Protocol::new(cluster, identity, recovered, self.compute.clone(), self.now).unwrap();
         disk.lose_unsaved();
+        protocol.link_mut().limit_datagrams(size_at_mtu(self.mtu(node), true));
         if std::mem::replace(&mut disk.was_opened, true) {
             protocol.note_earlier_process();
         }
@@ -300,6 +307,16 @@ impl Net {
             uplink_mbit: None,
             uplink_free_at: Time(0),
         }
+    }
+
+    /// Gives a node's interface this MTU, of which that node is told.
+    pub fn set_mtu(&mut self, node: usize, mtu: usize) {
+        self.mtus.insert(node, mtu);
+        self.nodes[node].protocol.link_mut().limit_datagrams(size_at_mtu(mtu, true));
+    }
+
+    fn mtu(&self, node: usize) -> usize {
+        self.mtus.get(&node).copied().unwrap_or(1500)
     }
 
     pub fn restart(&mut self, node: usize, disk: Disk) {
@@ -413,6 +430,10 @@ impl Net {
     }
 
     fn fly(&mut self, from: usize, to: usize, datagram: Vec<u8>) {
+        let mtu = self.mtu(from).min(self.mtu(to)).min((self.hop_mtu)(from, to));
+        if datagram.len() > size_at_mtu(mtu, true) {
+            return;
+        }
         let Node { uplink_mbit, uplink_free_at, .. } = &mut self.nodes[from];
         let left = self.now.max(*uplink_free_at);
         if left > self.now + ms(100) {

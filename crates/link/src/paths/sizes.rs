@@ -1,0 +1,144 @@
+//! The size of each path: the most bytes that a datagram to a peer may have, without its IP and UDP headers (W7).
+//!
+//! A size is the least of three things: what this node takes, what the peer has *told*, and what this node has *found*
+//! on the path. Each end owns its own finding, and tests it again by itself, so neither keeps the other low.
+
+use std::collections::BTreeSet;
+
+use rustc_hash::FxHashMap;
+
+use crate::cluster::epoch::ValidatorIndex;
+
+/// Every path is taken to carry this, which is an MTU of 1,280 over IPv6.
+pub const LEAST_SIZE: usize = 1232;
+/// A path is taken to carry this until either end knows better. It is an MTU of 1,500 over IPv6, and holds any whole shred.
+pub const USUAL_SIZE: usize = 1452;
+/// No datagram is longer than this, which is an MTU of 9,000 over IPv4.
+pub const GREATEST_SIZE: usize = 8972;
+/// A size above the usual one is worth proving only if it holds two bare shreds.
+const LEAST_JUMBO_SIZE: usize = 2180;
+
+/// A jumbo size is first tried once a peer has been sent this many bytes that it would have packed.
+const BYTES_BEFORE_TRIAL: u32 = 16 << 10;
+
+/// The size that an interface or a route with this `mtu` carries.
+pub fn size_at_mtu(mtu: usize, is_ipv4: bool) -> usize {
+    mtu.saturating_sub(if is_ipv4 { 28 } else { 48 })
+}
+
+fn useful(size: usize) -> u16 {
+    let most = if size < LEAST_JUMBO_SIZE { USUAL_SIZE } else { GREATEST_SIZE };
+    size.clamp(LEAST_SIZE, most) as u16
+}
+
+#[derive(Clone, Copy)]
+struct Path {
+    told: u16,
+    found: u16,
+    /// Whether a jumbo size has lately failed on it.
+    refuses_jumbo: bool,
+    bytes_before_trial: u32,
+}
+
+const USUAL_PATH: Path = Path {
+    told: USUAL_SIZE as u16,
+    found: USUAL_SIZE as u16,
+    refuses_jumbo: false,
+    bytes_before_trial: BYTES_BEFORE_TRIAL,
+};
+
+/// The sizes of this node's paths. Each map and set has at most one entry for each validator and guest.
+pub struct Sizes {
+    /// What the interface carries and the operator allows.
+    limit: usize,
+    /// Whether most paths have been found to lose the usual size.
+    is_link_narrow: bool,
+    /// An ordinary network leaves this empty.
+    unusual: FxHashMap<ValidatorIndex, Path>,
+    /// The peers whose traffic has paid for a trial of a jumbo size.
+    pub(super) due_for_trial: BTreeSet<ValidatorIndex>,
+    /// The peers whose sizes are in doubt.
+    pub(super) suspects: BTreeSet<ValidatorIndex>,
+}
+
+impl Default for Sizes {
+    fn default() -> Self {
+        let (unusual, due_for_trial, suspects) = Default::default();
+        Self { limit: USUAL_SIZE, is_link_narrow: false, unusual, due_for_trial, suspects }
+    }
+}
+
+impl Sizes {
+    /// The most bytes in a datagram to `peer`.
+    #[inline]
+    pub fn of(&self, peer: ValidatorIndex) -> usize {
+        let path = self.path(peer);
+        self.largest().min(path.told.min(path.found).into())
+    }
+
+    /// Notes that `peer` has been sent `bytes` in shreds that could have shared datagrams. Only such traffic has a jumbo size tried (W8).
+    #[inline]
+    pub fn note_packable(&mut self, peer: ValidatorIndex, bytes: usize) {
+        if self.limit > USUAL_SIZE
+            && let Some(path) = self.unusual.get_mut(&peer)
+            && usize::from(path.told) > USUAL_SIZE
+            && path.bytes_before_trial > 0
+        {
+            path.bytes_before_trial = path.bytes_before_trial.saturating_sub(bytes as u32);
+            self.due_for_trial.extend((path.bytes_before_trial == 0).then_some(peer));
+        }
+    }
+
+    /// Has the size of a path tested soon, since most datagrams to `peer` are lost (W9).
+    pub fn suspect(&mut self, peer: ValidatorIndex) {
+        self.suspects.insert(peer);
+    }
+
+    /// The most bytes in any datagram that this node sends or wants.
+    #[inline]
+    pub fn largest(&self) -> usize {
+        if self.is_link_narrow { LEAST_SIZE } else { self.limit }
+    }
+
+    /// What this node tells `peer` that it takes from it.
+    pub fn largest_from(&self, peer: ValidatorIndex) -> u16 {
+        let path = self.path(peer);
+        let is_capped = path.refuses_jumbo || usize::from(path.found) < USUAL_SIZE;
+        (self.largest() as u16).min(if is_capped { path.found } else { u16::MAX })
+    }
+
+    /// Takes what `peer` has told in an authentic and fresh message.
+    pub fn note_told(&mut self, peer: ValidatorIndex, largest: u16) {
+        self.change(peer, |path| {
+            path.told = useful(largest.into());
+            if path.found > path.told.max(USUAL_SIZE as u16) {
+                // A jumbo size that has been out of use must be proved anew.
+                (path.found, path.bytes_before_trial) = (USUAL_SIZE as u16, BYTES_BEFORE_TRIAL);
+            }
+        });
+    }
+
+    #[inline]
+    fn path(&self, peer: ValidatorIndex) -> &Path {
+        self.unusual.get(&peer).unwrap_or(&USUAL_PATH)
+    }
+
+    fn change(&mut self, peer: ValidatorIndex, edit: impl FnOnce(&mut Path)) {
+        let mut path = *self.path(peer);
+        edit(&mut path);
+        match [path.told, path.found] == [USUAL_SIZE as u16; 2] && !path.refuses_jumbo {
+            true => self.unusual.remove(&peer),
+            false => self.unusual.insert(peer, path),
+        };
+    }
+
+    pub(crate) fn set_limit(&mut self, size: usize) {
+        self.limit = useful(size).into();
+    }
+
+    pub(crate) fn forget_peer(&mut self, peer: ValidatorIndex) {
+        self.unusual.remove(&peer);
+        self.due_for_trial.remove(&peer);
+        self.suspects.remove(&peer);
+    }
+}
