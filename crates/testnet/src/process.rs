@@ -101,13 +101,14 @@ impl Process {
         })
     }
 
-    /// The name of each running thread, and the CPU time that it has used.
-    pub fn thread_times(&self) -> impl Iterator<Item = (String, Duration)> {
+    /// The name of each running thread, the CPU time that it has used, and how often it has gone to sleep.
+    pub fn threads(&self) -> impl Iterator<Item = (String, Duration, u64)> {
         let threads = self.inspect().and_then(|process| process.tasks().ok());
         threads.into_iter().flatten().flatten().filter_map(|task| {
             Some((
                 task.stat().ok()?.comm,
                 Duration::from_nanos(task.schedstat().ok()?.sum_exec_runtime),
+                task.status().ok()?.voluntary_ctxt_switches?,
             ))
         })
     }

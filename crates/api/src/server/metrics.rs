@@ -38,6 +38,7 @@ pub(super) fn counts(stats: &Stats) -> impl Iterator<Item = (&'static str, &'sta
         ),
         ("send_drops", "Datagrams lost to a full send queue or buffer.", network.send_drops),
         ("send_errors", "Datagrams that the kernel refused to send.", network.send_errors),
+        ("disk_syncs", "Batches of writes that ended in a sync.", disk.sync_time.count()),
         ("disk_failed_writes", "Writes to the store that failed.", disk.failed_writes),
         ("disk_damaged_blocks", "Times that a held block was found damaged.", disk.damaged_blocks),
         ("disk_scrubbed_bytes", "Stored bytes that the scrub has checked.", disk.scrubbed_bytes),

@@ -50,6 +50,9 @@ pub struct Args {
     /// The number of slots in each trial that is not of a rate
     #[arg(long, default_value_t = 25, value_parser = value_parser!(u64).range(1..=10_000))]
     slots: u64,
+    /// Leave this many of a receiver's first seconds out of its costs
+    #[arg(long, value_name = "SECONDS", default_value_t = 0)]
+    warm_up: u16,
     /// How many validators lead each slot at once
     #[arg(long, value_name = "N", default_value_t = 1)]
     lanes: u64,
@@ -124,10 +127,16 @@ pub fn run(args: Args) -> Outcome {
         cores: args.cores.map(usize::from),
         load,
         slots: if args.rate.is_some() { load.slots_in(rate_time) } else { args.slots },
+        warm_up: Duration::from_secs(args.warm_up.into()),
         loss: args.loss,
         gro: !args.no_gro,
         settings: Settings::from_table(settings)?,
     };
+    ensure!(
+        load.slots_in(options.warm_up) < options.slots,
+        "--warm-up leaves none of the {} slots to measure; raise --slots",
+        options.slots
+    );
     let (bench, progress) = (Bench::new(&options)?, |step: &str| say!("measuring {step}"));
     let stake = if args.only == Some(Part::Top) { Stake::Most } else { Stake::Median };
     match (args.only, args.rate) {

@@ -32,7 +32,14 @@ fn the_benchmark_prints_its_figures_and_sees_only_packets_that_were_owed() {
 
 #[test]
 fn the_benchmark_plays_lanes_by_stripes_and_sees_only_packets_that_were_owed() {
-    let trial = figures("--only=top --lanes=4 --block-size=150kB --slot-ms=200 --slots=25");
+    let trial =
+        figures("--only=top --lanes=4 --block-size=150kB --slot-ms=200 --slots=25 --warm-up=1");
+    let packet_thread = |figure: &str| trial[figure]["kestrel-packets"].as_f64();
+    for cost in
+        [packet_thread("threads_ms"), packet_thread("threads_sleeps"), trial["syncs"].as_f64()]
+    {
+        assert!(cost > Some(0.0), "{trial:#}");
+    }
     assert!(trial["packets_out"].as_u64() > Some(0), "{trial:#}");
     assert!(trial["failed_blocks"].as_u64() < trial["blocks"].as_u64(), "{trial:#}");
     assert_eq!(trial["wrong_packets"], 0, "{trial:#}");
@@ -45,6 +52,7 @@ fn options_that_the_benchmark_cannot_follow_are_refused() {
         ("--rate=9000", "raise --lanes"),
         ("--block-size=0", "--block-size must be"),
         ("--lanes=16 --nodes=16", "more than --lanes"),
+        ("--warm-up=10", "raise --slots"),
         ("--cores=100000", "cores of its own"),
     ] {
         let mut command = Command::new(env!("CARGO_BIN_EXE_kestrel"));

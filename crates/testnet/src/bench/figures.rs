@@ -147,7 +147,9 @@ impl fmt::Display for Trial {
             f,
             "  {mb_s:.0} MB/s in blocks of {kilobytes} kB for {seconds:.1} s{reading}: {cores:.2} cores, {max_rss_mb:.0} MB of memory"
         )?;
-        write_cpu(f, self.cpu_ms, &self.threads_ms)?;
+        write_by_thread(f, "CPU ms", self.cpu_ms, &self.threads_ms)?;
+        write_by_thread(f, "sleeps", self.threads_sleeps.values().sum(), &self.threads_sleeps)?;
+        writeln!(f, "  syncs for each block: {:.2}", self.syncs)?;
         writeln!(
             f,
             "  packets for each block: {packets_in} in ({:.2} copies, runs of {:.1}), {packets_out} out ({:.2} copies, runs of {:.1})",
@@ -183,7 +185,7 @@ impl fmt::Display for Leading {
         let Self {
             shreds_out, maps_out, messages_out, run_out, failed_blocks, wrong_packets, ..
         } = self;
-        write_cpu(f, self.cpu_ms, &self.threads_ms)?;
+        write_by_thread(f, "CPU ms", self.cpu_ms, &self.threads_ms)?;
         writeln!(
             f,
             "  packets for each block: {shreds_out} shreds, {maps_out} parts of maps and {messages_out} others out, in runs of {run_out:.1}"
@@ -214,9 +216,10 @@ impl fmt::Display for Search {
     }
 }
 
-/// Threads that took under a hundredth of the time are left out.
-fn write_cpu(
+/// Threads that have under a hundredth of the total are left out.
+fn write_by_thread(
     f: &mut fmt::Formatter<'_>,
+    what: &str,
     total: f64,
     threads: &BTreeMap<String, f64>,
 ) -> fmt::Result {
@@ -224,5 +227,5 @@ fn write_cpu(
     let busy = Vec::from_iter(
         busy.map(|(name, ms)| format!("{} {ms:.2}", name.trim_start_matches("kestrel-"))),
     );
-    writeln!(f, "  CPU ms for each block: {total:.2} ({})", busy.join(", "))
+    writeln!(f, "  {what} for each block: {total:.2} ({})", busy.join(", "))
 }

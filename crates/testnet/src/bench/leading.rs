@@ -178,7 +178,7 @@ impl Bench<'_> {
             let node = self.start_node(stage, slots)?;
             self.runtime.block_on(prepare(&node.client, stage)).map_err(io::Error::other)?;
             thread::sleep(stage.cluster.clock().genesis - SETTLE_DELAY / 10 - now());
-            let before = node.used()?;
+            let before = self.runtime.block_on(node.used())?;
             let attend = async {
                 loop {
                     sleep(echo::period(&stage.cluster, Slot(0))).await;
@@ -192,7 +192,8 @@ impl Bench<'_> {
                     failure = attend => failure,
                 }
             })?;
-            let used = node.used()?.for_each(&before, published.len());
+            let used =
+                self.runtime.block_on(node.used())?.for_each(&before, published.len() as f64);
             self.runtime.block_on(node.stop());
             Ok((published, used))
         };

@@ -82,6 +82,8 @@ pub struct Options {
     pub load: Load,
     /// The number of slots in each trial but those of that search, at least 1.
     pub slots: u64,
+    /// How much of a receiver's trial is left out of its costs, since a new node has much to set up.
+    pub warm_up: Duration,
     /// The share of packets that each hop loses.
     pub loss: f64,
     /// Whether packets that are sent together arrive joined, as they do where receivers have GRO.

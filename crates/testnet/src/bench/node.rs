@@ -51,17 +51,26 @@ pub(super) struct Used {
     pub cpu_ms: f64,
     /// By the name of the thread.
     pub threads_ms: BTreeMap<String, f64>,
+    /// How often those threads have gone to sleep.
+    pub threads_sleeps: BTreeMap<String, f64>,
+    pub syncs: f64,
     pub max_rss_mb: f64,
 }
 
 impl Used {
     /// What has been used since `before`, for each of so many `blocks`.
-    pub fn for_each(mut self, before: &Self, blocks: usize) -> Self {
-        self.cpu_ms = (self.cpu_ms - before.cpu_ms) / blocks as f64;
-        self.threads_ms.retain(|name, ms| {
-            *ms = (*ms - before.threads_ms.get(name).unwrap_or(&0.0)) / blocks as f64;
-            *ms > 0.0
-        });
+    pub fn for_each(mut self, before: &Self, blocks: f64) -> Self {
+        self.cpu_ms = (self.cpu_ms - before.cpu_ms) / blocks;
+        self.syncs = (self.syncs - before.syncs) / blocks;
+        for (sums, before) in [
+            (&mut self.threads_ms, &before.threads_ms),
+            (&mut self.threads_sleeps, &before.threads_sleeps),
+        ] {
+            sums.retain(|name, sum| {
+                *sum = (*sum - before.get(name).unwrap_or(&0.0)) / blocks;
+                *sum > 0.0
+            });
+        }
         self
     }
 }
@@ -129,17 +138,26 @@ impl Node {
     }
 
     /// What it has used since it started.
-    pub fn used(&self) -> io::Result<Used> {
+    pub async fn used(&self) -> io::Result<Used> {
         let Some(usage) = self.process.usage() else {
             let log = fs::read_to_string(self.dir.path().join("log"))?;
             return Err(io::Error::other(format!("the node has died: {log}")));
         };
-        let mut threads_ms = BTreeMap::new();
-        for (name, time) in self.process.thread_times() {
-            *threads_ms.entry(name).or_default() += time.as_secs_f64() * 1e3;
+        let (mut threads_ms, mut threads_sleeps) = (BTreeMap::new(), BTreeMap::new());
+        for (name, time, sleeps) in self.process.threads() {
+            *threads_ms.entry(name.clone()).or_default() += time.as_secs_f64() * 1e3;
+            *threads_sleeps.entry(name).or_default() += sleeps as f64;
         }
         let (cpu_ms, max_rss_mb) = (usage.cpu_us as f64 / 1e3, usage.max_rss_bytes as f64 / 1e6);
-        Ok(Used { cpu_ms, threads_ms, max_rss_mb })
+        let syncs = self.counters().await.get("disk_syncs").map_or(0.0, |&it| it as f64);
+        Ok(Used { cpu_ms, threads_ms, threads_sleeps, syncs, max_rss_mb })
+    }
+
+    /// Those of its counters that have counted anything, or none if it does not answer.
+    async fn counters(&self) -> BTreeMap<String, u64> {
+        let status = timeout(Duration::from_secs(5), self.client.status()).await;
+        let counters = status.into_iter().flatten().flat_map(|status| status.counters);
+        counters.filter(|&(_, count)| count > 0).collect()
     }
 
     /// Frees the space of all but the latest [`KEPT_BYTES`] of its log. An archive would have the node copy every
@@ -169,12 +187,11 @@ impl Node {
         Ok(())
     }
 
-    /// Kills it, and returns those of its counters that have counted anything.
+    /// Kills it, and returns its counters.
     pub async fn stop(self) -> BTreeMap<String, u64> {
-        let status = timeout(Duration::from_secs(5), self.client.status()).await;
+        let counters = self.counters().await;
         self.process.kill().await;
-        let counters = status.into_iter().flatten().flat_map(|status| status.counters);
-        counters.filter(|&(_, count)| count > 0).collect()
+        counters
     }
 }
 

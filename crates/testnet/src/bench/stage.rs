@@ -107,13 +107,12 @@ impl<'a> Stage<'a> {
     }
 
     /// How long the next answer of `peer` takes, unless it is lost. A leader plans its waves by that. Any other node is
-    /// answered at once and by all, since it would rightly owe nothing to a silent peer.
+    /// answered by all, since it would rightly owe nothing to a silent peer.
     pub fn answer_delay(&self, peer: ValidatorIndex) -> Option<Duration> {
-        if !self.timetables.is_empty() {
-            return Some(Duration::ZERO);
-        }
         let arrives = fastrand::f64() < (1.0 - self.cast.loss).powi(2);
-        (arrives && self.cast.is_up(peer, self.node)).then(|| self.cast.round_trip(self.node, peer))
+        let is_answered =
+            !self.timetables.is_empty() || arrives && self.cast.is_up(peer, self.node);
+        is_answered.then(|| self.cast.round_trip(self.node, peer))
     }
 
     /// What the leader of `slot` does.

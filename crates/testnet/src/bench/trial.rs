@@ -62,6 +62,10 @@ pub struct Trial {
     pub cpu_ms: f64,
     /// The same by the names of the threads.
     pub threads_ms: BTreeMap<String, f64>,
+    /// How often each of those goes to sleep, for each block.
+    pub threads_sleeps: BTreeMap<String, f64>,
+    /// How often the store syncs, for each block.
+    pub syncs: f64,
     /// Whether that includes serving every block to a client through gRPC.
     pub includes_reading: bool,
     /// The node's peak resident memory.
@@ -168,6 +172,8 @@ impl Bench<'_> {
             blocks,
             cpu_ms: used.cpu_ms,
             threads_ms: used.threads_ms,
+            threads_sleeps: used.threads_sleeps,
+            syncs: used.syncs,
             includes_reading,
             max_rss_mb: used.max_rss_mb,
             packets_in: tally.packets_in / blocks,
@@ -194,7 +200,7 @@ impl Bench<'_> {
         })
     }
 
-    /// Plays the slots and closes all their accounts. Returns what the node has used for each block.
+    /// Plays the slots and closes all their accounts. Returns what the node has used for each block after the warm-up.
     fn play(
         &self,
         stage: &Stage,
@@ -204,13 +210,20 @@ impl Bench<'_> {
     ) -> io::Result<Used> {
         let (peers, stop) = (&self.peers, &AtomicBool::new(false));
         let generator = Generator { stage, peers, accounts, requests: kind == Kind::Serving, stop };
-        let before = thread::scope(|scope| {
+        let used = || self.runtime.block_on(node.used());
+        let clock = stage.cluster.clock();
+        let warm_slots = stage.load.slots_in(self.options.warm_up).min(slots - 1);
+        let warm_at = clock.genesis + clock.slot_len * warm_slots as u32;
+        let (before, warm) = thread::scope(|scope| {
             let playing = spawn(scope, "bench-play", || generator.play(slots));
             let supervise = || {
-                thread::sleep(stage.cluster.clock().genesis - now());
-                let before = node.used()?;
+                thread::sleep(clock.genesis - now());
+                let (before, mut warm) = (used()?, None);
                 while !playing.is_finished() {
                     thread::sleep(ROUND);
+                    if warm_slots > 0 && warm.is_none() && now() >= warm_at {
+                        warm = Some((now(), used()?));
+                    }
                     node.free_old_blocks()?;
                     while let Some(account) = accounts.close_next(now()) {
                         stop.fetch_or(
@@ -219,22 +232,27 @@ impl Bench<'_> {
                         );
                     }
                 }
-                io::Result::Ok(before)
+                io::Result::Ok((before, warm))
             };
             let before = supervise();
             stop.store(true, Relaxed);
             playing.join().expect("no panics").and(before)
         })?;
+        // Blocks are under way at both ends of this window, so it holds the work of as many as began in it.
+        let steady = warm.map(|(since, warm)| {
+            let slots = (now() - since).div_duration_f64(clock.slot_len);
+            Ok(used()?.for_each(&warm, slots * stage.load.lanes.count() as f64))
+        });
         let deadline = now() + COMPLETION_TIMEOUT;
         while !accounts.are_all_complete() && now() < deadline {
             thread::sleep(ROUND);
         }
         thread::sleep(SETTLE_DELAY);
-        let after = node.used()?;
+        let after = used()?;
         // The played validators need a moment to read what has come last.
         thread::sleep(SETTLE_DELAY);
         while accounts.close_next(Time::NEVER).is_some() {}
-        Ok(after.for_each(&before, accounts.tally().blocks))
+        steady.unwrap_or_else(|| Ok(after.for_each(&before, accounts.tally().blocks as f64)))
     }
 }
 
