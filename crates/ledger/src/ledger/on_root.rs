@@ -158,7 +158,7 @@ impl Ledger {
                 lanes.lane_of(root),
                 path,
             );
-            self.readiness.roots[root].note_rooted(path);
+            self.readiness.roots[root].note_rooted(link.env.now, path);
             if self.finality[root].latest_waiting().is_some() {
                 broadcast.fetcher.schedule_round(link.env.now);
             }

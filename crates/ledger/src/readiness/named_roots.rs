@@ -5,7 +5,8 @@
 //! client that names old roots, and the naming for a wall clock that is slow.
 //!
 //! On its way to a named root, a node roots ancestors that nobody has named. They take that root's date once the node
-//! holds it. Until then the node may lack blocks that have long been final.
+//! holds it. Until then the node may lack blocks that have long been final. A root that is named after they were stored
+//! does not date them, or a node whose disk stores no further root would still look recent.
 //!
 //! If slots follow consensus, no clock dates a slot, and a peer can send an old block as if it were new. Only the
 //! client can tell a new decision from one that it replays. So a root has an age only if it was named as the last.
@@ -42,8 +43,8 @@ pub struct NamedRoots {
     has_rooted_one: bool,
     /// The date of the latest root that this process has rooted, among those that have one.
     rooted_date: Option<Time>,
-    /// Whether the node's root is an ancestor of a named one, and was not named itself.
-    is_part_way: bool,
+    /// When the node's root was stored, if it is an ancestor of a named one and was not named itself.
+    part_way_since: Option<Time>,
     ran_at: Time,
     /// When the latest pause began, and when it ended.
     pause: Option<(Time, Time)>,
@@ -94,23 +95,24 @@ impl NamedRoots {
     }
 
     /// Notes that the root has moved along `path`.
-    pub fn note_rooted(&mut self, path: &[BlockRef]) {
+    pub fn note_rooted(&mut self, now: Time, path: &[BlockRef]) {
         for naming in path.iter().filter_map(|block| self.pending.get(block)) {
             self.has_rooted_one = true;
             self.rooted_date = naming.dated.or(self.rooted_date);
         }
-        self.is_part_way = path.last().is_some_and(|root| !self.pending.contains_key(root));
+        self.part_way_since = path.last().filter(|it| !self.pending.contains_key(it)).map(|_| now);
         let root = path.last().map(|root| root.slot);
         self.pending.retain(|block, _| Some(block.slot) > root);
     }
 
     pub(super) fn update(&mut self, now: Time, forks: &LaneForks) {
         self.note_running(now);
-        if self.is_part_way || !self.has_held_one {
+        if self.part_way_since.is_some() || !self.has_held_one {
             let held = self.pending.iter().find(|&(&block, _)| forks.is_connected(Some(block)));
             self.has_held_one |= self.has_rooted_one || held.is_some();
-            let dated = held.and_then(|(_, naming)| naming.dated).filter(|_| self.is_part_way);
-            self.rooted_date = dated.or(self.rooted_date);
+            let dated = held.and_then(|(_, naming)| naming.dated);
+            self.rooted_date =
+                dated.filter(|&it| Some(it) <= self.part_way_since).or(self.rooted_date);
         }
     }
 

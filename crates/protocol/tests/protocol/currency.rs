@@ -193,6 +193,31 @@ fn a_node_that_has_rooted_part_of_the_way_is_current_as_soon_as_it_holds_the_nam
     }
 }
 
+// Bug 2240.
+#[test]
+fn a_root_that_cannot_be_stored_does_not_renew_the_age_of_one_that_was_stored_before() {
+    let (mut net, mut chain) = with_a_chain(ScheduleKind::Consensus);
+    finalize(&mut net, &mut chain, 15, 3, 150);
+    let slot = net.cluster.clock().next_after(net.now);
+    net.meddler = Box::new(move |_, to, body| {
+        (to != 3 || shred_in(&body).is_none_or(|(_, it)| it.slot != slot)).then_some(body)
+    });
+    let withheld = next_block(&mut net, Some(chain[24]));
+    net.run(150);
+    net.set_root(3, withheld);
+    net.run(6000);
+    net.set_last_root(3, Some(chain[24]));
+    assert!(net.nodes[3].saw(&Event::RootRefused(withheld)));
+    let later = next_block(&mut net, Some(chain[24]));
+    net.run(150);
+    net.nodes[3].stalled = Some(Vec::new());
+    net.finalize(3..4, later);
+    net.run(500);
+    assert_eq!(net.nodes[3].protocol.root(), Some(chain[24]));
+    assert!(net.is_ready(3));
+    assert!(!net.is_current(3));
+}
+
 #[test]
 fn roots_that_have_waited_through_a_pause_do_not_make_a_node_current() {
     for schedule in SCHEDULES {
