@@ -1,12 +1,14 @@
-# Bug 2210: on a very slow link, a transport calls a block sent that no peer gets (open)
+# Bug 2210: on a very slow link, a transport calls a block sent that no peer gets
 
 - **Found by** [a run of all scripts](../scripts-after-the-bookings.md), with the script of [bug 750](750-one-hop-trusts-undeclared-links.md). It showed in every run, on `cc66ecaa` too.
 - **Seen:** The leader declares 1 Gbit/s and has 2 Mbit/s, behind a queue of 20 MB. `publish` of 3 MB succeeded at once, and the leader was killed. The kernel then held 8.3 MB for 18 sockets.
   The peer that was asked did not get the block, even once that queue had drained.
 - **Cause:** A full socket is replaced unless the earlier ones [are seen to drain](../dead-neighbours.md) within 5 ms. At 2 Mbit/s a datagram takes 6 ms, so the link passes for a dead neighbour, and the kernel takes the whole wave.
   That is all that a transport waits for. At 8 Mbit/s the call failed with `NotSent` in three runs of three, as it did without send threads.
-- **Fix:** No small one is sound. See below.
-- **Test:** `just bugs -k 2210` is expected to fail. It is the script that was written for bug 750, unchanged. That bug now runs it without send threads, which fails on `cc66ecaa`.
+- **Fix:** A block is sent once the node's sockets hold nothing, or once the leader's echo confirms it, whichever is first (`node/src/driver/leaving.rs`). Each rule alone had lost, as the table shows.
+- **Tests:** `just bugs -k 2210`. One script fails without the fix. The other keeps one peer's shreds in the kernel, and needs ten calls in a row to succeed.
+- **What is left:** With `later_waves = false` there is no echo, so a dead neighbour can fail the call. And a wave that has left can still be lost on the way: on a crowded machine,
+  receivers with buffers of 212 kB dropped so much of 3 MB that three of six controls lost the block with its leader, before the fix as well as after it.
 
 ## What a kill loses
 
@@ -33,4 +35,4 @@ A wave also waits in the kernel for a dead neighbour, or in a queue for one slow
 
 None of these sees what a short queue drops. Behind one of 30 kB, the kernel dropped 98 of 163 packets, every send succeeded, and the count was zero after 115 ms.
 
-A sound rule must be about peers: a block is sent once enough of them say that they have it. That would cover drops too, but adds a round trip to every `publish`.
+Waiting only for peers would cover drops too. But it adds a round trip to every `publish`, which a client that awaits each block of a 50 ms slot cannot afford.

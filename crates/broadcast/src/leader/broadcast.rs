@@ -69,6 +69,8 @@ pub(super) struct Broadcast {
     hold: Hold,
     laps: Laps,
     pub(super) throttle: Throttle,
+    /// Whether the laps have ended because most members have the block.
+    pub(super) is_confirmed: bool,
 }
 
 impl Broadcast {
@@ -105,6 +107,7 @@ impl Broadcast {
             hold: Hold::default(),
             laps,
             throttle,
+            is_confirmed: false,
         }
     }
 
@@ -266,7 +269,9 @@ impl Broadcast {
         );
         let go_on = self.laps.tick(env, out, shared.maps, pace, &mut self.first_wave);
         if go_on.is_none() && self.stage == Stage::Laps {
-            led.outcomes.extend(self.laps.outcome(&self.first_wave.sets));
+            let outcome = self.laps.outcome(&self.first_wave.sets);
+            self.is_confirmed = outcome.as_ref().is_some_and(|it| it.fails_at == Time::NEVER);
+            led.outcomes.extend(outcome);
             out.count_many(Counter::WideFailures, self.laps.was_short().into());
             self.end_laps();
         }

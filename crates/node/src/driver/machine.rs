@@ -156,6 +156,10 @@ impl Host for Machine {
         self.outbox.has_dropped_wave(slot)
     }
 
+    fn is_kernel_empty(&self) -> bool {
+        self.listener.socket.queued_bytes() == 0
+    }
+
     fn address(&self) -> SocketAddr {
         self.listener.socket.address()
     }

@@ -1,17 +1,12 @@
 //! What the packet thread does only if there is no ledger: it delivers, fetches and serves blocks from memory.
 
-use std::time::Duration;
-
-use kestrel_protocol::{Event, PublishError, StandaloneEvent};
+use kestrel_protocol::{Event, StandaloneEvent};
 use kestrel_shred::{BlockRef, Set};
 
 use super::core::{Core, Host};
 use super::on_mail::answer;
 use crate::block::Block;
 use crate::reply::Replier;
-
-/// Shreds that a link has not taken for this long are as good as lost on it.
-const LONGEST_TIME_TO_LEAVE: Duration = Duration::from_secs(2);
 
 impl<H: Host> Core<H> {
     /// Acts on the transport's next event, and returns whether there was one.
@@ -32,7 +27,7 @@ impl<H: Host> Core<H> {
             StandaloneEvent::Sign(request) => self.sign(request),
             StandaloneEvent::FirstWave(wave) => self.handle_event(Event::FirstWave(wave)),
             StandaloneEvent::Sent(block) => {
-                self.leaving.push_back((block, self.host.mark_sending(), self.now));
+                self.leaving.push(self.now, block, self.host.mark_sending());
                 self.tell_of_sent_blocks();
             }
             StandaloneEvent::Failed(slot, why) => {
@@ -43,21 +38,16 @@ impl<H: Host> Core<H> {
         true
     }
 
-    /// A client may end the process as soon as it is told, and no disk has the block. So the socket must have every shred.
     fn tell_of_sent_blocks(&mut self) {
-        while let Some(&(block, ref mark, since)) = self.leaving.front()
-            && (mark.is_passed() || self.now - since >= LONGEST_TIME_TO_LEAVE)
+        while let Some((block, outcome)) =
+            self.leaving.next_outcome(self.now, &self.protocol, &self.host)
         {
-            let has_left = mark.is_passed() && !self.host.has_dropped_wave(block.slot);
-            self.leaving.pop_front();
-            if has_left {
-                self.waiters.end_block(block.slot, Ok(block));
-                self.handle_event(Event::Sent(block));
-            } else {
-                self.handle_event(Event::PublishFailed(
-                    block.slot,
-                    PublishError::NotSent(block.slot),
-                ));
+            match outcome {
+                Ok(()) => {
+                    self.waiters.end_block(block.slot, Ok(block));
+                    self.handle_event(Event::Sent(block));
+                }
+                Err(why) => self.handle_event(Event::PublishFailed(block.slot, why)),
             }
         }
     }
