@@ -12,7 +12,7 @@ use crate::cluster::epoch::ValidatorIndex;
 use crate::io::counters::Counter;
 use crate::io::env::Env;
 use crate::io::outcome::DropReason;
-use crate::io::outputs::Outputs;
+use crate::io::port::Port;
 use crate::rate_limiter::RateLimiter;
 use crate::time::ms;
 
@@ -32,7 +32,7 @@ impl SignatureBudget {
     pub fn verify_header(
         &mut self,
         env: &Env,
-        out: &mut Outputs,
+        out: &mut dyn Port,
         from: ValidatorIndex,
         header: &SignedHeader,
     ) -> Result<VerifiedHeader, DropReason> {
@@ -52,7 +52,7 @@ impl SignatureBudget {
     pub fn check<T>(
         &mut self,
         env: &Env,
-        out: &mut Outputs,
+        out: &mut dyn Port,
         from: ValidatorIndex,
         verify: impl FnOnce() -> Result<T, BadSignature>,
     ) -> Result<T, DropReason> {

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::env::Env;
-use kestrel_link::io::outputs::Outputs;
+use kestrel_link::io::port::Port;
 use kestrel_link::time::{Time, ms};
 use kestrel_link::wire::packet::{Packet, UnhashedBarePacket};
 use kestrel_link::wire::relay_map::RelayMapId;
@@ -145,7 +145,7 @@ impl Parked {
     pub(crate) fn draw_requests(
         &mut self,
         env: &Env,
-        out: &mut Outputs,
+        out: &mut dyn Port,
     ) -> Vec<(ValidatorIndex, (Slot, RelayMapId))> {
         self.ask_at = env.now + ASK_PERIOD;
         let mut by_sender = BTreeMap::<_, Vec<_>>::new();
@@ -155,8 +155,8 @@ impl Parked {
                 maps.extend((maps.last() != Some(&(slot, id))).then_some((slot, id)));
             }
         }
-        let senders = out.rng.choose_multiple(by_sender, SENDERS_ASKED).into_iter();
-        senders.map(|(sender, maps)| (sender, maps[out.rng.usize(..maps.len())])).collect()
+        let senders = out.rng().choose_multiple(by_sender, SENDERS_ASKED).into_iter();
+        senders.map(|(sender, maps)| (sender, maps[out.rng().usize(..maps.len())])).collect()
     }
 
     pub(crate) fn forget_peer(&mut self, peer: ValidatorIndex) {

@@ -17,7 +17,7 @@ use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::compute::Compute;
 use kestrel_link::io::counters::Counter;
 use kestrel_link::io::env::Env;
-use kestrel_link::io::outputs::Outputs;
+use kestrel_link::io::port::Port;
 use kestrel_link::wire::packet::{KeyPrefix, Packet, UnhashedBarePacket};
 use kestrel_link::wire::relay_map::RelayMapId;
 use kestrel_link::wire::shred_bitmap::ShredBitmap;
@@ -223,7 +223,7 @@ impl PartialSet {
     pub(crate) fn insert_verified(
         &mut self,
         env: &Env,
-        out: &mut Outputs,
+        out: &mut dyn Port,
         header: &VerifiedHeader,
         shred: VerifiedShred,
     ) -> InsertOutcome {
@@ -256,7 +256,7 @@ impl PartialSet {
     pub(crate) fn insert_bare(
         &mut self,
         env: &Env,
-        out: &mut Outputs,
+        out: &mut dyn Port,
         slabs: &Slabs,
         header: &VerifiedHeader,
         packet: &UnhashedBarePacket,
@@ -299,7 +299,7 @@ impl PartialSet {
     pub(crate) fn rebuild_if_enough(
         &mut self,
         env: &Env,
-        out: &mut Outputs,
+        out: &mut dyn Port,
         header: &VerifiedHeader,
     ) -> InsertOutcome {
         let needed = header.shape.data();
@@ -310,7 +310,7 @@ impl PartialSet {
         if !is_verified && self.search.as_mut().is_some_and(|search| !search.advance()) {
             return InsertOutcome::New;
         }
-        let secret = if is_verified { 0 } else { out.rng.u64(..) };
+        let secret = if is_verified { 0 } else { out.rng().u64(..) };
         if !self.has_failed {
             let rebuild = Rebuild { header: *header, shreds: std::mem::take(self), secret };
             return InsertOutcome::Enough(rebuild.into());
@@ -326,7 +326,7 @@ impl PartialSet {
     }
 
     /// Goes on from the result of the first try, in place of the shreds that went with it.
-    pub(crate) fn take_back(&mut self, out: &mut Outputs, rebuilt: Rebuilt) -> InsertOutcome {
+    pub(crate) fn take_back(&mut self, out: &mut dyn Port, rebuilt: Rebuilt) -> InsertOutcome {
         match rebuilt.result {
             Ok(coded) => self.rebuilt(coded),
             Err(shreds) => {
@@ -365,7 +365,7 @@ impl PartialSet {
         InsertOutcome::Rebuilt(coded, garblers)
     }
 
-    fn failed(&mut self, out: &mut Outputs, header: &VerifiedHeader) -> InsertOutcome {
+    fn failed(&mut self, out: &mut dyn Port, header: &VerifiedHeader) -> InsertOutcome {
         if self.verified.len() == header.shape.data() {
             return InsertOutcome::Invalid(Box::new(**header));
         }

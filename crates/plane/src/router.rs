@@ -3,7 +3,7 @@
 use kestrel_link::cluster::Cluster;
 use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::env::Env;
-use kestrel_link::io::outputs::Outputs;
+use kestrel_link::io::port::Port;
 use kestrel_link::time::Time;
 use kestrel_link::wire::packet::Route;
 use kestrel_link::wire::relay_map::RelayMapId;
@@ -41,7 +41,7 @@ pub(crate) trait Router: Send {
     fn relay(
         &mut self,
         env: &Env,
-        out: &mut Outputs,
+        out: &mut dyn Port,
         from: (ValidatorIndex, Route),
         shred: &VerifiedShred,
     ) -> Result<Option<Notice>, UnknownMap>;
@@ -50,7 +50,7 @@ pub(crate) trait Router: Send {
     fn relay_rebuilt(
         &mut self,
         env: &Env,
-        out: &mut Outputs,
+        out: &mut dyn Port,
         coded: &CodedSet,
         first_wave_sufficed: bool,
     ) -> Option<Notice>;
@@ -67,7 +67,7 @@ pub(crate) trait Router: Send {
     fn wake_at(&self) -> Time;
 
     /// Sends as much of what is queued as the link and the budgets allow.
-    fn send(&mut self, env: &Env, out: &mut Outputs);
+    fn send(&mut self, env: &Env, out: &mut dyn Port);
 
     /// Forgets the slots that `doomed` picks.
     fn forget(&mut self, doomed: &dyn Fn(Slot) -> bool);

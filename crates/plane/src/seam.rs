@@ -10,9 +10,9 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use kestrel_link::Link;
 use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::env::Env;
+use kestrel_link::io::port::Port;
 use kestrel_link::time::Time;
 use kestrel_link::wire::message::Message;
 use kestrel_link::wire::nonce::Nonce;
@@ -30,7 +30,12 @@ use crate::view::View;
 /// The core, as a shard sees it. On the core's own thread a report is acted on at once, and the shard obeys the orders
 /// that follow before it goes on. Nothing else needs that, so on another thread these can be two queues.
 pub trait Core {
-    fn hear(&mut self, link: &mut Link, report: Report);
+    fn env(&self) -> &Env;
+
+    /// The same, with the port by which the shard sends.
+    fn port(&mut self) -> (&Env, &mut dyn Port);
+
+    fn hear(&mut self, report: Report);
 
     fn poll_order(&mut self) -> Option<Order>;
 
@@ -225,9 +230,8 @@ pub fn awaited_slot(env: &Env, body: &Body) -> Option<Slot> {
 }
 
 /// Whether this node gets the block of `slot` from a feed, and so has nothing to relay, or to tell its leader.
-pub fn is_fed(link: &Link, slot: Slot) -> bool {
-    link.out.is_following()
-        && link.env.me.is_none_or(|me| link.env.cluster.epoch(slot).member(me).is_none())
+pub fn is_fed(env: &Env, out: &dyn Port, slot: Slot) -> bool {
+    out.is_following() && env.me.is_none_or(|me| env.cluster.epoch(slot).member(me).is_none())
 }
 
 const _: fn() = || {

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::env::Env;
-use kestrel_link::io::outputs::Outputs;
+use kestrel_link::io::port::Port;
 use kestrel_link::wire::packet::{Route, UnhashedBarePacket};
 use kestrel_shred::{Header, Place, SetId, Shred, Slot, Unhashed, VerifiedHeader, VerifiedShred};
 
@@ -303,7 +303,7 @@ impl Sets {
     pub(crate) fn insert_whole(
         &mut self,
         env: &Env,
-        out: &mut Outputs,
+        out: &mut dyn Port,
         route: Route,
         shred: VerifiedShred,
     ) -> InsertOutcome {
@@ -327,7 +327,7 @@ impl Sets {
     pub(crate) fn insert_unvetted(
         &mut self,
         env: &Env,
-        out: &mut Outputs,
+        out: &mut dyn Port,
         bare: &UnhashedBarePacket,
         may_defer: bool,
     ) -> Option<InsertOutcome> {
@@ -339,7 +339,7 @@ impl Sets {
     pub(crate) fn insert_vetted(
         &mut self,
         env: &Env,
-        out: &mut Outputs,
+        out: &mut dyn Port,
         parent: ValidatorIndex,
         bare: &UnhashedBarePacket,
     ) -> InsertOutcome {
@@ -349,7 +349,7 @@ impl Sets {
     fn insert_bare(
         &mut self,
         env: &Env,
-        out: &mut Outputs,
+        out: &mut dyn Port,
         bare: &UnhashedBarePacket,
         vetted_from: Option<ValidatorIndex>,
         accepts: impl FnOnce(&PartialSet) -> bool,
@@ -382,7 +382,12 @@ impl Sets {
     }
 
     /// Tries to rebuild a set from what a purge has left of it, since no further shred may come.
-    pub(crate) fn try_again(&mut self, env: &Env, out: &mut Outputs, key: SetKey) -> InsertOutcome {
+    pub(crate) fn try_again(
+        &mut self,
+        env: &Env,
+        out: &mut dyn Port,
+        key: SetKey,
+    ) -> InsertOutcome {
         let set = self.slots.get_mut(&key.slot).and_then(|it| it.get_mut(key.number, key.id));
         let Some(set) = set else { return InsertOutcome::Spare };
         let outcome = set.advance(|partial, header| partial.rebuild_if_enough(env, out, header));
@@ -391,7 +396,7 @@ impl Sets {
     }
 
     /// Takes the result of rebuilding a set, unless the set has been dropped or begun afresh since.
-    pub(crate) fn finish_rebuild(&mut self, out: &mut Outputs, rebuilt: Rebuilt) -> InsertOutcome {
+    pub(crate) fn finish_rebuild(&mut self, out: &mut dyn Port, rebuilt: Rebuilt) -> InsertOutcome {
         let key = rebuilt.set();
         let Some(sets) = self.slots.get_mut(&key.slot) else { return InsertOutcome::Spare };
         let set = sets.get_mut(key.number, key.id);

@@ -6,6 +6,8 @@ use std::sync::Arc;
 use kestrel_link::cluster::epoch::{Validator, ValidatorIndex};
 use kestrel_link::cluster::{Cluster, ValidatorFile};
 use kestrel_link::io::compute::Uncached;
+use kestrel_link::io::env::Env;
+use kestrel_link::io::port::Port;
 use kestrel_link::time::Time;
 use kestrel_link::wire::packet::{Body, Route};
 use kestrel_link::{Identity, Link};
@@ -15,14 +17,22 @@ use kestrel_shred::{ClusterId, CodedSet, PerLane, SecretKey, Shredder, Slot};
 
 const GENESIS_MS: u64 = 1_700_000_000_000;
 
-#[derive(Default)]
 struct Queues {
+    link: Link,
     reports: Vec<Report>,
     orders: VecDeque<Order>,
 }
 
 impl Core for Queues {
-    fn hear(&mut self, _: &mut Link, report: Report) {
+    fn env(&self) -> &Env {
+        &self.link.env
+    }
+
+    fn port(&mut self) -> (&Env, &mut dyn Port) {
+        (&self.link.env, &mut self.link.out)
+    }
+
+    fn hear(&mut self, report: Report) {
         self.reports.push(report);
     }
 
@@ -37,7 +47,7 @@ impl Core for Queues {
 
 /// Node 0 leads, and the shard is node 1's. Slot 0 has just begun.
 struct Rig {
-    links: [Link; 2],
+    leader: Link,
     shard: Shard,
     core: Queues,
     view: View,
@@ -55,7 +65,7 @@ impl Rig {
             ValidatorFile::new(ClusterId([7; 32]), GENESIS_MS, vec![validator(0), validator(1)]);
         let file = ValidatorFile { leaders: vec![key(0).public()], ..file };
         let cluster = Arc::new(Cluster::new(file).unwrap());
-        let links = [0, 1].map(|node| {
+        let [leader, link] = [0, 1].map(|node| {
             let now = Time::from_unix_ms(GENESIS_MS + 10);
             Link::new(
                 cluster.clone(),
@@ -70,12 +80,13 @@ impl Rig {
             banned: Default::default(),
             fresh_from: Arc::new(PerLane::new(cluster.lanes(), |_| Slot(0))),
         };
-        Self { links, shard: Shard::new(&cluster, view.clone()), core: Queues::default(), view }
+        let core = Queues { link, reports: Vec::new(), orders: VecDeque::new() };
+        Self { leader, shard: Shard::new(&cluster, view.clone()), core, view }
     }
 
     /// The first set of a block of slot 0, whose bytes are all `fill`.
     fn set(&self, fill: u8) -> CodedSet {
-        let cluster = &self.links[0].env.cluster;
+        let cluster = &self.leader.env.cluster;
         let rule = cluster.settings().coding;
         let mut shredder = Shredder::new(cluster.id(), key(0), rule, Slot(0), None);
         shredder.next_set(&vec![fill; rule.set_bytes()])
@@ -83,13 +94,12 @@ impl Rig {
 
     /// Gives the shard one turn, in which these shreds come in the first lap, and returns its reports.
     fn send(&mut self, set: &CodedSet, indices: std::ops::Range<u8>) -> Vec<Report> {
-        let [leader, own] = &mut self.links;
         let datagrams = Vec::from_iter(indices.map(|index| {
             let body = Body::Shred(Route::LATER_WAVE, set.shred(index).into());
-            leader.authenticator().seal(ValidatorIndex(1), body).to_bytes()
+            self.leader.authenticator().seal(ValidatorIndex(1), body).to_bytes()
         }));
         let datagrams = Vec::from_iter(datagrams.iter().map(Vec::as_slice));
-        self.shard.run(own, &mut self.core, |turn| turn.receive_datagrams(&datagrams));
+        self.shard.run(&mut self.core, |turn| turn.receive_datagrams(&datagrams));
         std::mem::take(&mut self.core.reports)
     }
 }
@@ -134,7 +144,7 @@ fn a_second_version_enters_only_when_the_core_lets_it() {
 #[test]
 fn only_the_core_lets_in_the_first_set_of_a_place_that_may_be_stored() {
     let mut rig = Rig::new();
-    let fresh_from = Arc::new(PerLane::new(rig.links[1].env.lanes(), |_| Slot(1)));
+    let fresh_from = Arc::new(PerLane::new(rig.leader.env.lanes(), |_| Slot(1)));
     rig.core.orders.push_back(Order::View(View { fresh_from, ..rig.view.clone() }));
     assert!(matches!(rig.send(&rig.set(1), 0..1)[..], [Report::Referred(Referral::Other, _)]));
 }

@@ -4,6 +4,8 @@ use std::sync::Arc;
 
 use kestrel_link::Link;
 use kestrel_link::cluster::epoch::ValidatorIndex;
+use kestrel_link::io::env::Env;
+use kestrel_link::io::port::Port;
 use kestrel_link::time::Time;
 use kestrel_link::wire::message::{Message, Request};
 use kestrel_link::wire::packet::{Packet, Route};
@@ -18,11 +20,19 @@ use crate::output::Output;
 use crate::relay::maps::RelayMaps;
 
 /// The core, while its shard has a turn.
-struct Inline<'a>(&'a mut Broadcast);
+struct Inline<'a>(&'a mut Broadcast, &'a mut Link);
 
 impl Core for Inline<'_> {
-    fn hear(&mut self, link: &mut Link, report: Report) {
-        self.0.handle_report(link, report);
+    fn env(&self) -> &Env {
+        &self.1.env
+    }
+
+    fn port(&mut self) -> (&Env, &mut dyn Port) {
+        (&self.1.env, &mut self.1.out)
+    }
+
+    fn hear(&mut self, report: Report) {
+        self.0.handle_report(self.1, report);
     }
 
     fn poll_order(&mut self) -> Option<Order> {
@@ -62,7 +72,7 @@ impl Broadcast {
     /// Gives the shard a turn, after which the table of sets is up to date.
     pub(super) fn run_shard(&mut self, link: &mut Link, work: impl FnOnce(&mut Turn)) {
         let mut shard = self.shard.take().expect("the core answers a report only with orders");
-        shard.run(link, &mut Inline(self), work);
+        shard.run(&mut Inline(self, link), work);
         self.shard = Some(shard);
     }
 
@@ -113,7 +123,7 @@ impl Broadcast {
         }
         self.note_block_begun(link, slot, false);
         self.relay_maps.stripes.note_wave(&link.env, slot);
-        if !is_fed(link, slot) {
+        if !is_fed(&link.env, &link.out, slot) {
             self.feedback.judge.set_seen(&link.env, slot);
             self.feedback.service.note_set(link.env.now, slot);
             self.partners.statuses.note_set(link.env.now);
@@ -144,7 +154,7 @@ impl Broadcast {
         if !self.ingest.assembly.note_rebuilt(coded.header()) {
             return;
         }
-        if !is_fed(link, coded.header().slot) {
+        if !is_fed(&link.env, &link.out, coded.header().slot) {
             self.note_wave_served(link, &coded);
         }
         self.fetcher.got_set(&link.env, coded.header());

@@ -5,4 +5,6 @@ pub mod counters;
 pub mod env;
 pub mod outcome;
 pub mod outputs;
+mod pacer;
+pub mod port;
 pub mod run;

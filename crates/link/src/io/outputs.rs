@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use kestrel_shred::Slot;
@@ -16,6 +17,9 @@ use crate::gauge::Gauge;
 use crate::io::counters::{Counter, Counters};
 use crate::io::env::Env;
 use crate::io::outcome::{Accepted, DropReason};
+pub use crate::io::pacer::Priority;
+use crate::io::pacer::{DRAIN_STEP, Pacer};
+use crate::io::port::Port;
 use crate::io::run::{Contents, Parcel, Run};
 use crate::paths::sizes::Sizes;
 use crate::peers::Peers;
@@ -45,43 +49,6 @@ pub struct Transmit {
     pub is_bulk: bool,
 }
 
-/// The kinds of traffic that wait for this node's link, the most urgent first (R6).
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Priority {
-    /// The client's small messages.
-    Vote,
-    OwnBlock,
-    /// Relaying the first wave of the running slot.
-    RunningSlot,
-    /// Relaying the first wave of the slot before or after it.
-    NeighbouringSlot,
-    /// Relaying a first wave at another time, as when its leader has been slowed down.
-    OtherSlot,
-    /// Recovery, which gets only what the others leave of the measured link.
-    Spare,
-}
-
-impl Priority {
-    /// How far ahead of the link such traffic may run, which is what ranks it. Even the longest burst
-    /// passes a policer, which drops what would have to wait for more than about 2 ms.
-    fn burst(self) -> Duration {
-        Duration::from_micros(match self {
-            Self::Vote => 1900,
-            Self::OwnBlock => 1700,
-            Self::RunningSlot => 1500,
-            Self::NeighbouringSlot => 1300,
-            Self::OtherSlot | Self::Spare => 1100,
-        })
-    }
-}
-
-/// Traffic that has had to wait goes on when the link has drained by this much.
-const DRAIN_STEP: Duration = Duration::from_micros(1000);
-
-/// Traffic for followers runs no further ahead of the link than this, which is less than any
-/// [`Priority`] may. It therefore never makes other traffic find the link busy (F7).
-const FOLLOWERS_BURST: Duration = Duration::from_micros(1050);
-
 /// The most packets that wait for a spare link in each queue for guests. It is several times what a budget for
 /// their repair lets through in a burst.
 const MAX_WAITING_FOR_GUESTS: usize = 8192;
@@ -108,13 +75,9 @@ pub struct Outputs {
     /// The first queue is for listed followers and upstreams, and the second for all other guests.
     waiting_for_guests: [VecDeque<(ValidatorIndex, Body)>; 2],
     /// How far everything sent so far has filled this node's link.
-    link: RateLimiter,
+    pub(super) pacer: Arc<Pacer>,
     /// The same at the rate that the gauge has measured, while it has one. Only recovery waits for this.
     measured_link: RateLimiter,
-    /// When the last of the traffic that has found the link busy goes on.
-    link_wanted_until: Time,
-    /// The same for votes. Until then all other traffic finds the link busy.
-    votes_wait_until: Time,
     last_nonce: Time,
 }
 
@@ -133,12 +96,10 @@ impl Outputs {
             parcels: VecDeque::new(),
             greetings: VecDeque::new(),
             waiting_for_guests: Default::default(),
-            link: RateLimiter::default(),
+            pacer: Arc::new(Pacer::new(now)),
             measured_link: RateLimiter::default(),
             gauge: Gauge::new(now),
             sizes: Sizes::default(),
-            link_wanted_until: now,
-            votes_wait_until: now,
             last_nonce: now,
         }
     }
@@ -301,7 +262,7 @@ impl Outputs {
 
     fn charge(&mut self, env: &Env, datagrams: usize, total_len: usize) {
         let bytes = total_len + datagrams * IP_UDP_BYTES;
-        self.link.charge(env.now, env.link_rate.time_for(bytes));
+        self.pacer.charge(env, bytes);
         self.gauge.traffic.sent += bytes as u64;
         if let Some(limit) = self.gauge.limit(env.now) {
             // A longer queue than this has dropped the rest.
@@ -318,9 +279,7 @@ impl Outputs {
 
     /// Counts what has become of a packet.
     pub fn count_outcome(&mut self, outcome: Result<Accepted, DropReason>) {
-        if let Some(counter) = outcome.map_or_else(|why| Some(why.into()), Accepted::counter) {
-            self.count(counter);
-        }
+        Port::count_outcome(self, outcome);
     }
 
     pub fn count_many(&mut self, counter: Counter, amount: usize) {
@@ -335,16 +294,7 @@ impl Outputs {
         {
             return Some(go_on);
         }
-        if priority != Priority::Vote && env.now < self.votes_wait_until {
-            return Some(self.votes_wait_until);
-        }
-        let is_busy = self.link.backlog(env.now) > priority.burst() + env.lateness;
-        let go_on = is_busy.then(|| self.link.drains_to(priority.burst() - DRAIN_STEP))?;
-        self.link_wanted_until = self.link_wanted_until.max(go_on);
-        if priority == Priority::Vote {
-            self.votes_wait_until = go_on;
-        }
-        Some(go_on)
+        self.pacer.busy_until(env, priority)
     }
 
     /// When recovery may go on, if live blocks have taken all that this node has been seen to carry, or its whole processor.
@@ -374,8 +324,7 @@ impl Outputs {
     /// When a full packet may be sent to a follower: once all other traffic has gone on, and the link has
     /// drained far enough.
     pub fn link_is_spare_at(&self, env: &Env) -> Time {
-        let packet = env.link_rate.time_for(MAX_DATAGRAM_BYTES + IP_UDP_BYTES);
-        self.link.drains_to(FOLLOWERS_BURST.saturating_sub(packet)).max(self.link_wanted_until)
+        self.pacer.spare_at(env)
     }
 
     /// A nonce that this process has not used. It is a monotonic time, and so also times the reply.

@@ -17,7 +17,7 @@ use std::sync::Arc;
 use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::counters::Counter;
 use kestrel_link::io::env::Env;
-use kestrel_link::io::outputs::Outputs;
+use kestrel_link::io::port::Port;
 use kestrel_link::time::Time;
 use kestrel_link::wire::packet::Route;
 use kestrel_link::wire::relay_map::RelayMapId;
@@ -124,7 +124,7 @@ impl SlotRelay {
     fn pass_on(
         &mut self,
         env: &Env,
-        out: &mut Outputs,
+        out: &mut dyn Port,
         (id, trees): (RelayMapId, &Arc<WaveTrees>),
         me: ValidatorIndex,
         shred: &VerifiedShred,
@@ -173,7 +173,7 @@ impl TreeRouter {
 
     /// Has what was just queued leave at the end of the pause, and keeps the queues within their bound.
     /// The slot with the most shreds waiting gives way, so that a leader crowds out only its own.
-    fn note_queued(&mut self, env: &Env, out: &mut Outputs) {
+    fn note_queued(&mut self, env: &Env, out: &mut dyn Port) {
         self.wake_at = self.wake_at.min(self.pause.end(env.now));
         while self.slots.values().map(SlotRelay::waiting).sum::<usize>() > MAX_WAITING {
             let fullest = self.slots.values_mut().max_by_key(|state| state.waiting());
@@ -199,7 +199,7 @@ impl Router for TreeRouter {
     fn relay(
         &mut self,
         env: &Env,
-        out: &mut Outputs,
+        out: &mut dyn Port,
         (from, route): (ValidatorIndex, Route),
         shred: &VerifiedShred,
     ) -> Result<Option<Notice>, UnknownMap> {
@@ -235,7 +235,7 @@ impl Router for TreeRouter {
     fn relay_rebuilt(
         &mut self,
         env: &Env,
-        out: &mut Outputs,
+        out: &mut dyn Port,
         coded: &CodedSet,
         first_wave_sufficed: bool,
     ) -> Option<Notice> {
@@ -294,7 +294,7 @@ impl Router for TreeRouter {
     }
 
     /// Sends what waits: first waves before later ones, and old slots before new.
-    fn send(&mut self, env: &Env, out: &mut Outputs) {
+    fn send(&mut self, env: &Env, out: &mut dyn Port) {
         self.wake_at = Time::NEVER;
         let Some(me) = env.me else { return };
         let waves = self.slots.iter_mut().flat_map(|(&slot, state)| {

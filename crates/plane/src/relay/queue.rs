@@ -12,7 +12,8 @@ use std::time::Duration;
 
 use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::env::Env;
-use kestrel_link::io::outputs::{Outputs, Priority};
+use kestrel_link::io::outputs::Priority;
+use kestrel_link::io::port::Port;
 use kestrel_link::rate_limiter::{Rate, RateLimiter};
 use kestrel_link::time::{Time, ms};
 use kestrel_link::wire::packet::MAX_DATAGRAM_BYTES;
@@ -96,7 +97,7 @@ impl RelayQueue {
     }
 
     /// Gives up the run that was begun last.
-    pub(super) fn drop_newest(&mut self, out: &mut Outputs) {
+    pub(super) fn drop_newest(&mut self, out: &mut dyn Port) {
         self.waiting.drop_newest(out);
     }
 
@@ -104,7 +105,7 @@ impl RelayQueue {
     pub(super) fn push(
         &mut self,
         env: &Env,
-        out: &Outputs,
+        out: &dyn Port,
         wave: Wave,
         shred: VerifiedShred,
         origin: Origin,
@@ -120,7 +121,7 @@ impl RelayQueue {
     pub(super) fn send_due(
         &mut self,
         env: &Env,
-        out: &mut Outputs,
+        out: &mut dyn Port,
         wave: Wave,
         (inflow, recipients): (&mut Inflow, &mut RecipientBudgets),
         pause: &mut Pause,

@@ -10,7 +10,7 @@ use std::time::Duration;
 use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::counters::Counter;
 use kestrel_link::io::env::Env;
-use kestrel_link::io::outputs::Outputs;
+use kestrel_link::io::port::Port;
 use kestrel_link::io::run::{Parcel, Run};
 use kestrel_link::rate_limiter::Rate;
 use kestrel_link::time::{Time, ms};
@@ -103,19 +103,19 @@ impl<K: PartialEq> Waiting<K> {
     }
 
     /// Gives up the groups that have waited too long.
-    pub(crate) fn drop_stale(&mut self, now: Time, out: &mut Outputs) {
+    pub(crate) fn drop_stale(&mut self, now: Time, out: &mut dyn Port) {
         while let Some(group) = self.groups.pop_front_if(|it| now > it.since + LONGEST_WAIT) {
             self.give_up(out, group);
         }
     }
 
-    pub(crate) fn drop_newest(&mut self, out: &mut Outputs) {
+    pub(crate) fn drop_newest(&mut self, out: &mut dyn Port) {
         if let Some(group) = self.groups.pop_back() {
             self.give_up(out, group);
         }
     }
 
-    fn give_up(&mut self, out: &mut Outputs, group: Group<K>) {
+    fn give_up(&mut self, out: &mut dyn Port, group: Group<K>) {
         self.shreds -= group.shreds.len();
         out.count_many(Counter::UnrelayedShreds, group.shreds.len());
     }
@@ -161,7 +161,7 @@ impl Sending {
         Some((child.validator, self.runs[usize::from(child.has_duty)].as_ref()?))
     }
 
-    pub(crate) fn send_next(&mut self, env: &Env, out: &mut Outputs, pause: &mut Pause) {
+    pub(crate) fn send_next(&mut self, env: &Env, out: &mut dyn Port, pause: &mut Pause) {
         let Some((child, run)) = self.next(env.now) else { return };
         out.send_run(env, child, run, self.is_bulk);
         out.count(Counter::RelayedRuns);
@@ -175,7 +175,7 @@ impl Sending {
     }
 
     /// Counts the shreds as given up, if any child has been left out.
-    pub(crate) fn finish(self, out: &mut Outputs) {
+    pub(crate) fn finish(self, out: &mut dyn Port) {
         if self.is_cut_short || !self.children.is_empty() {
             let shreds = self.runs.iter().flatten().next().map_or(0, Run::len);
             out.count_many(Counter::UnrelayedShreds, shreds);

@@ -6,7 +6,6 @@
 
 use std::time::Duration;
 
-use kestrel_link::Link;
 use kestrel_link::io::outcome::{Accepted, DropReason};
 use kestrel_link::time::ms;
 use kestrel_link::wire::packet::{Packet, UnhashedBarePacket};
@@ -28,7 +27,7 @@ impl Turn<'_> {
         if !self.shard.view.banned.is_empty() {
             return None;
         }
-        let Link { env, out, .. } = &mut *self.link;
+        let (env, out) = self.core.port();
         let may_defer = env.now >= self.shard.vets_until;
         match self.shard.sets.insert_unvetted(env, out, bare, may_defer) {
             Some(outcome) => Some(self.act_on(outcome)),
@@ -47,7 +46,7 @@ impl Turn<'_> {
         bare: &UnhashedBarePacket,
     ) -> Outcome {
         let Place { slot, number, set: id, .. } = bare.shred.place;
-        let (now, live) = (self.link.env.now, self.link.env.schedule().live(slot));
+        let (now, live) = (self.core.env().now, self.core.env().schedule().live(slot));
         if self.shard.view.banned.contains(&came.from) {
             return Err(DropReason::ShredFromGarbler);
         } else if now < live.start {
@@ -64,7 +63,7 @@ impl Turn<'_> {
     }
 
     fn vet(&mut self, came: &Handover, bare: &UnhashedBarePacket) -> Outcome {
-        let (Link { env, out, .. }, sets) = (&mut *self.link, &mut self.shard.sets);
+        let ((env, out), sets) = (self.core.port(), &mut self.shard.sets);
         let Place { slot, number, index, .. } = bare.shred.place;
         let is_owed = match bare.map {
             RelayMapId::DIRECT => Ok(env.signer(slot).as_ref() == Ok(env.cluster.key(came.from))),
@@ -88,7 +87,7 @@ impl Turn<'_> {
 
     /// Has the packets vetted that were taken out of a set which failed its check.
     pub(super) fn recheck(&mut self, unvetted: Vec<Packet>) {
-        self.shard.vets_until = self.link.env.now + EAGER_VETTING_PERIOD;
+        self.shard.vets_until = self.core.env().now + EAGER_VETTING_PERIOD;
         self.shard.again.extend(unvetted.into_iter().map(Waiting::Packet));
     }
 }

@@ -14,9 +14,10 @@ mod whole;
 
 use std::collections::VecDeque;
 
-use kestrel_link::Link;
 use kestrel_link::cluster::Cluster;
 use kestrel_link::io::outcome::{Accepted, DropReason};
+use kestrel_link::io::port::Port;
+use kestrel_link::signature_budget::SignatureBudget;
 use kestrel_link::time::Time;
 use kestrel_link::wire::packet::Route;
 use kestrel_shred::VerifiedShred;
@@ -43,6 +44,8 @@ pub struct Shard {
     sets: Sets,
     parked: Parked,
     header_checks: HeaderChecks,
+    /// A forger gets one check here. Its new sets then go to the core, which has a budget for it.
+    signatures: SignatureBudget,
     /// Until when bare shreds are vetted as they arrive.
     vets_until: Time,
     pushed: Pushed,
@@ -62,6 +65,7 @@ impl Shard {
             sets: Sets::default(),
             parked: Parked::default(),
             header_checks: HeaderChecks::default(),
+            signatures: SignatureBudget::default(),
             vets_until: Time(0),
             pushed: Pushed::default(),
             purged: Vec::new(),
@@ -72,8 +76,8 @@ impl Shard {
     }
 
     /// One turn: obeys the core's orders, does `work`, and tells the core all that has changed.
-    pub fn run(&mut self, link: &mut Link, core: &mut dyn Core, work: impl FnOnce(&mut Turn)) {
-        let mut turn = Turn { shard: self, link, core };
+    pub fn run(&mut self, core: &mut dyn Core, work: impl FnOnce(&mut Turn)) {
+        let mut turn = Turn { shard: self, core };
         turn.obey_orders();
         turn.catch_up();
         work(&mut turn);
@@ -106,6 +110,7 @@ impl Shard {
                 }
                 self.router.forget_peer(peer);
                 self.parked.forget_peer(peer);
+                self.signatures.forget_peer(peer);
             }
             Order::ForgetWaves(slots) => self.router.forget(&|slot| slots.contains(&slot)),
             Order::Adopt(header) => self.sets.adopt(header),
@@ -126,38 +131,41 @@ impl Shard {
     }
 }
 
-/// A shard, with the link by which it sends and the core to which it reports. The time is the link's.
+/// A shard, with the core to which it reports, and by whose port it sends. The time is that of the core's `Env`.
 pub struct Turn<'a> {
     shard: &'a mut Shard,
-    link: &'a mut Link,
     core: &'a mut dyn Core,
 }
 
 impl Turn<'_> {
     /// Sends on the shreds that are queued, as far as the link and the budgets allow.
     pub fn send(&mut self) {
-        self.shard.router.send(&self.link.env, &mut self.link.out);
+        let (env, out) = self.core.port();
+        self.shard.router.send(env, out);
     }
 
     /// Has the core ask for some of the relay maps that packets wait for.
     pub fn ask_for_maps(&mut self) {
-        for (peer, (slot, id)) in
-            self.shard.parked.draw_requests(&self.link.env, &mut self.link.out)
-        {
+        let (env, out) = self.core.port();
+        for (peer, (slot, id)) in self.shard.parked.draw_requests(env, out) {
             self.tell(Report::LacksMap(peer, slot, id));
         }
     }
 
     /// Drops the packets and the waves that have expired. It is due once in each [`SWEEP_PERIOD`](kestrel_link::SWEEP_PERIOD).
     pub fn sweep(&mut self) {
-        let env = &self.link.env;
+        let env = self.core.env();
         self.shard.router.forget(&|slot| !env.schedule().live(slot).contains(&env.now));
         self.shard.parked.sweep(env.now);
         self.shard.sets.sweep();
     }
 
+    fn out(&mut self) -> &mut dyn Port {
+        self.core.port().1
+    }
+
     fn tell(&mut self, report: Report) {
-        self.core.hear(self.link, report);
+        self.core.hear(report);
         self.obey_orders();
     }
 
@@ -222,7 +230,7 @@ impl Turn<'_> {
 
     fn count(&mut self, is_counted: bool, outcome: Outcome) {
         if is_counted {
-            self.link.out.count_outcome(outcome);
+            self.out().count_outcome(outcome);
         }
     }
 }

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use kestrel_link::Link;
 use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::counters::Counter;
 use kestrel_link::io::outcome::{Accepted, DropReason};
@@ -32,17 +31,17 @@ impl Turn<'_> {
 
     /// Rebuilds a set that has just got enough shreds, or hands that out.
     fn rebuild(&mut self, rebuild: Box<Rebuild>) {
-        let now = self.link.env.now;
+        let now = self.core.env().now;
         if self.core.takes_job(now) {
             self.shard.parked.begin_wait(now, rebuild.set().id);
             self.tell(Report::Job(Job(Work::Rebuild(rebuild))));
         } else {
-            self.finish_rebuild(rebuild.run(&*self.link.env.compute));
+            self.finish_rebuild(rebuild.run(&*self.core.env().compute));
         }
     }
 
     fn finish_rebuild(&mut self, rebuilt: Rebuilt) {
-        let outcome = self.shard.sets.finish_rebuild(&mut self.link.out, rebuilt);
+        let outcome = self.shard.sets.finish_rebuild(self.core.port().1, rebuilt);
         _ = self.act_on(outcome);
     }
 
@@ -70,14 +69,14 @@ impl Turn<'_> {
 
     fn handle_rebuilt(&mut self, coded: Arc<CodedSet>, garblers: Vec<ValidatorIndex>) {
         let header = coded.header();
-        self.link.out.count(Counter::RebuiltSets);
+        self.out().count(Counter::RebuiltSets);
         // A set that had to be repaired is too late to be of use to the leaves.
         if let Some(arrivals) =
             self.report_progress(header).filter(|it| !it.is_direct && !it.repaired)
-            && self.link.env.cluster.settings().relay_rebuilt
-            && !is_fed(self.link, header.slot)
+            && self.core.env().cluster.settings().relay_rebuilt
+            && let (env, out) = self.core.port()
+            && !is_fed(env, out, header.slot)
         {
-            let Link { env, out, .. } = &mut *self.link;
             let first_wave_sufficed = arrivals.arrived.count() >= header.shape.data();
             let notice = self.shard.router.relay_rebuilt(env, out, &coded, first_wave_sufficed);
             self.tell_notice(notice);
@@ -99,7 +98,8 @@ impl Turn<'_> {
             return;
         }
         for set in std::mem::take(&mut self.shard.purged) {
-            let outcome = self.shard.sets.try_again(&self.link.env, &mut self.link.out, set);
+            let (env, out) = self.core.port();
+            let outcome = self.shard.sets.try_again(env, out, set);
             _ = self.act_on(outcome);
         }
     }

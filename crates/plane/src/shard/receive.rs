@@ -29,11 +29,11 @@ impl Turn<'_> {
             let parsed = UnhashedPacket::parse(datagram);
             let is_repair =
                 matches!(parsed, Ok(UnhashedPacket::Shred { route: Route::Repair, .. }));
-            self.link.out.gauge.note_received(datagram.len(), is_repair);
+            self.out().note_received(datagram.len(), is_repair);
             match parsed.map(|it| (self.handle_unhashed(&it), it)) {
                 Ok((Some(outcome), _)) => self.finish_packet(outcome),
                 Ok((None, unhashed)) => batch.push(unhashed),
-                Err(why) => self.link.out.count(why.into()),
+                Err(why) => self.out().count(why.into()),
             }
             if batch.is_full() {
                 self.receive_batch(&mut batch);
@@ -52,7 +52,7 @@ impl Turn<'_> {
     /// Takes one packet that has already been parsed. It goes the same way as its datagram would.
     pub fn receive(&mut self, packet: Packet) {
         let is_repair = matches!(packet.body, Body::Shred(Route::Repair, _));
-        self.link.out.gauge.note_received(packet.wire_len(), is_repair);
+        self.out().note_received(packet.wire_len(), is_repair);
         self.take_packet(packet);
     }
 
@@ -74,7 +74,7 @@ impl Turn<'_> {
 
     /// Counts a packet's outcome, and handles again the earlier packets that it has set free.
     fn finish_packet(&mut self, outcome: Outcome) {
-        self.link.out.count_outcome(outcome);
+        self.out().count_outcome(outcome);
         self.catch_up();
     }
 
@@ -113,13 +113,13 @@ impl Turn<'_> {
         if let Some(outcome) = self.handle_unhashed(&UnhashedPacket::of(packet)) {
             return ControlFlow::Break(outcome);
         }
-        let env = &self.link.env;
-        let from = self.link.authenticator().open(&env.cluster, env.now, packet);
+        let (env, out) = self.core.port();
+        let from = out.authenticator().open(&env.cluster, env.now, packet);
         from.map_or(ControlFlow::Break(Err(DropReason::Unauthenticated)), ControlFlow::Continue)
     }
 
     fn handle_if_opened(&mut self, came: Handover) -> Outcome {
-        match awaited_slot(&self.link.env, &came.packet.body) {
+        match awaited_slot(self.core.env(), &came.packet.body) {
             Some(_) => self.refer(Referral::Unopened, came),
             None => self.handle_authentic(came),
         }
@@ -178,7 +178,7 @@ impl Turn<'_> {
             Route::Repair => !header.last,
             // A follower counts every authentic shred of its feed, to know how many are lost.
             Route::Evidence | Route::Feed => false,
-            _ => !self.shard.router.may_owe(&self.link.env, route, shred.place()),
+            _ => !self.shard.router.may_owe(self.core.env(), route, shred.place()),
         }
     }
 }

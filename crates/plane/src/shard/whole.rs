@@ -1,6 +1,5 @@
 //! The way of an authentic whole shred: let its set in, relay it, and add it to the set.
 
-use kestrel_link::Link;
 use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::counters::Counter;
 use kestrel_link::io::outcome::{Accepted, DropReason};
@@ -13,7 +12,7 @@ use crate::parked::Awaited;
 use crate::partial_set::InsertOutcome;
 use crate::router::UnknownMap;
 use crate::seam::{Handover, Report, SetKey};
-use crate::shard::{Outcome, Turn};
+use crate::shard::{Outcome, Shard, Turn};
 
 impl Turn<'_> {
     /// Returns `None` if the shred is the core's business.
@@ -47,11 +46,11 @@ impl Turn<'_> {
     /// Whether a new set may enter if its signature is good, whatever else the core knows (I2). That is so for what the
     /// leader of a live slot sends within the rules, if it fits with the sets that are here.
     fn may_admit(&self, from: ValidatorIndex, header: &SignedHeader) -> bool {
-        let (env, sets, slot) = (&self.link.env, &self.shard.sets, header.slot);
+        let (env, sets, slot) = (self.core.env(), &self.shard.sets, header.slot);
         let may_begin =
             || slot >= self.shard.view.fresh_from[slot] && !env.schedule().is_jumped(slot);
         !from.is_guest()
-            && !self.link.signatures.has_forged(from)
+            && !self.shard.signatures.has_forged(from)
             && env.schedule().live(slot).contains(&env.now)
             && slot >= env.first_known_slot
             && env.signer(slot) == Ok(header.signer)
@@ -67,12 +66,13 @@ impl Turn<'_> {
         route: Route,
         header: &SignedHeader,
     ) -> Result<Option<VerifiedHeader>, DropReason> {
-        let Link { env, out, signatures, .. } = &mut *self.link;
-        let checks = &mut self.shard.header_checks;
+        let takes_job = self.core.takes_job(self.core.env().now);
+        let (env, out) = self.core.port();
+        let Shard { header_checks: checks, signatures, .. } = &mut *self.shard;
         // By other routes a set's shreds come all together, and parking them costs as much as the check.
         let may_wait = matches!(route, Route::Tree(_) | Route::Head(_)) && checks.may_begin();
         // Every check counts towards the load, so that rebuilding is handed out at the same rate by any route.
-        if self.core.takes_job(env.now) && may_wait {
+        if takes_job && may_wait {
             let check = checks.begin(env.cluster.id(), *header, came.packet.clone());
             self.shard.parked.begin_wait(env.now, header.id());
             self.tell(Report::Job(Job(Work::CheckHeader(check.into()))));
@@ -91,7 +91,7 @@ impl Turn<'_> {
 
     /// Keeps a packet until `awaited` comes, and returns whether there was room for it.
     pub(super) fn park(&mut self, awaited: Awaited, came: &Handover) -> bool {
-        self.shard.parked.park(&self.link.env, awaited, came.from, came.packet.clone())
+        self.shard.parked.park(self.core.env(), awaited, came.from, came.packet.clone())
     }
 
     /// Relays and uses a shred of a set that has entered. If the set `is_new`, it has done so with this shred.
@@ -108,12 +108,12 @@ impl Turn<'_> {
             self.shard.release(Awaited::Set(header.id()));
         }
         self.relay_if_owed(came, route, &shred);
-        let Link { env, out, .. } = &mut *self.link;
+        let (env, out) = self.core.port();
         let for_core = (route == Route::Repair || out.is_following()).then(|| shred.clone().into());
         let outcome = self.shard.sets.insert_whole(env, out, route, shred);
         let is_useful = outcome.is_useful();
         if is_useful {
-            out.note_heard(env, from, env.now);
+            out.note_heard(env, from);
         } else if matches!(outcome, InsertOutcome::Rebuilding) {
             self.park_for_set(came, &header);
         }
@@ -132,7 +132,7 @@ impl Turn<'_> {
 
     /// Relays a shred, or parks its packet until its map is known.
     fn relay_if_owed(&mut self, came: &Handover, route: Route, shred: &VerifiedShred) {
-        let (Link { env, out, .. }, header) = (&mut *self.link, shred.signed_header());
+        let ((env, out), header) = (self.core.port(), shred.signed_header());
         if env.signer(header.slot) != Ok(header.signer) {
             return;
         } else if route == Route::DIRECT && came.from == env.cluster.leader(header.slot) {

@@ -11,7 +11,8 @@ use std::time::Duration;
 use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::counters::Counter;
 use kestrel_link::io::env::Env;
-use kestrel_link::io::outputs::{IP_UDP_BYTES, Outputs, Priority};
+use kestrel_link::io::outputs::{IP_UDP_BYTES, Priority};
+use kestrel_link::io::port::Port;
 use kestrel_link::time::{Time, ms};
 use kestrel_link::wire::packet::{Body, Route};
 use kestrel_link::wire::relay_map::RelayMapId;
@@ -95,7 +96,7 @@ struct Turns {
 
 impl Turns {
     /// The oldest shreds of the leader whose turn it is, joined by those of others that go the same way.
-    fn next_group(&mut self, env: &Env, out: &mut Outputs) -> Option<Group<Key>> {
+    fn next_group(&mut self, env: &Env, out: &mut dyn Port) -> Option<Group<Key>> {
         self.queues.retain_mut(|(_, waiting)| {
             waiting.drop_stale(env.now, out);
             waiting.shreds() > 0
@@ -153,7 +154,7 @@ impl Forwarder {
     pub(super) fn carry(
         &mut self,
         env: &Env,
-        out: &mut Outputs,
+        out: &mut dyn Port,
         layout: &Layout,
         (stripe, leaves): (usize, &Recipients),
         shred: &VerifiedShred,
@@ -172,7 +173,7 @@ impl Forwarder {
     pub(super) fn head(
         &mut self,
         env: &Env,
-        out: &mut Outputs,
+        out: &mut dyn Port,
         (layout, share): (&Layout, f64),
         (stripe, errand): (usize, Errand),
         shred: &VerifiedShred,
@@ -222,7 +223,7 @@ impl Forwarder {
     }
 
     /// Queues what the gate has room for.
-    fn release(&mut self, env: &Env, out: &mut Outputs) {
+    fn release(&mut self, env: &Env, out: &mut dyn Port) {
         out.count_many(Counter::ErrandsRefused, self.gate.drop_stale(env.now));
         while let Some((passage, (mut key, shred))) = self.gate.release(env.now) {
             if let Hop::ToCarriers { copies } = &mut key.0 {
@@ -235,7 +236,7 @@ impl Forwarder {
     fn queue(
         &mut self,
         env: &Env,
-        out: &mut Outputs,
+        out: &mut dyn Port,
         claim: Claim,
         key: Key,
         shred: &VerifiedShred,
@@ -257,13 +258,13 @@ impl Forwarder {
     }
 
     /// Sends as much as the link allows.
-    pub(super) fn tick(&mut self, env: &Env, out: &mut Outputs) {
+    pub(super) fn tick(&mut self, env: &Env, out: &mut dyn Port) {
         self.release(env, out);
         self.go_on = self.send(env, out, true).or_else(|| self.send(env, out, false));
     }
 
     /// Sends one run of each leader in turn. Returns when to go on, unless none is left.
-    fn send(&mut self, env: &Env, out: &mut Outputs, is_urgent: bool) -> Option<Time> {
+    fn send(&mut self, env: &Env, out: &mut dyn Port, is_urgent: bool) -> Option<Time> {
         let turns = &mut self.turns[usize::from(!is_urgent)];
         let priority = if is_urgent { Priority::RunningSlot } else { Priority::Spare };
         loop {
@@ -280,7 +281,7 @@ impl Forwarder {
             let group = turns.next_group(env, out)?;
             let Key(hop, to) = &group.key;
             // Starting anywhere spreads the wait for the link, and any run of losses, over the recipients.
-            let (last, first) = to.split_at(out.rng.usize(..=to.len()));
+            let (last, first) = to.split_at(out.rng().usize(..=to.len()));
             let copies = first.iter().chain(last).cycle().take(hop.copies() * to.len());
             let children = copies.filter(|&&it| Some(it) != env.me).map(|&validator| Child {
                 validator,

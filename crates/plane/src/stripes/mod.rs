@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::env::Env;
-use kestrel_link::io::outputs::Outputs;
+use kestrel_link::io::port::Port;
 use kestrel_link::time::Time;
 use kestrel_link::wire::packet::Route;
 use kestrel_link::wire::relay_map::RelayMapId;
@@ -93,7 +93,7 @@ impl Router for StripeRouter {
     fn relay(
         &mut self,
         env: &Env,
-        out: &mut Outputs,
+        out: &mut dyn Port,
         (from, route): (ValidatorIndex, Route),
         shred: &VerifiedShred,
     ) -> Result<Option<Notice>, UnknownMap> {
@@ -125,7 +125,13 @@ impl Router for StripeRouter {
     }
 
     /// Nothing says how many shreds a leader has sent by stripes, so none is known to be owed.
-    fn relay_rebuilt(&mut self, _: &Env, _: &mut Outputs, _: &CodedSet, _: bool) -> Option<Notice> {
+    fn relay_rebuilt(
+        &mut self,
+        _: &Env,
+        _: &mut dyn Port,
+        _: &CodedSet,
+        _: bool,
+    ) -> Option<Notice> {
         None
     }
 
@@ -150,7 +156,7 @@ impl Router for StripeRouter {
         self.forwarder.wake_at()
     }
 
-    fn send(&mut self, env: &Env, out: &mut Outputs) {
+    fn send(&mut self, env: &Env, out: &mut dyn Port) {
         self.forwarder.tick(env, out);
     }
 
