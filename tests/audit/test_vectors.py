@@ -104,6 +104,7 @@ def test_messages_match():
 
     needs = bytes([2 * 33 + 1, *[7] * 32, 2, 0])
     status = struct.pack("<HHBB", 580, 40, 1, 0) + bytes([0, 4 * 1, 4 * 2 + 1, 4 * 3 + 3, 3]) + needs
+    vote = wire.seal_vote(b"\6" * 16, b"\5" * 32, 10, 0x1112131415161718, struct.pack("<IB", 7, 1) + b"yes")
     made = {
         "probe": (wire.PROBE, NONCE, CHALLENGE),
         "probe_for_a_report": (wire.PROBE, NONCE, CHALLENGE + wire.u64(3)),
@@ -128,7 +129,8 @@ def test_messages_match():
         "offer_of_nothing": (wire.OFFER, NONCE, CHALLENGE + bytes([wire.FULL, 16])),
         "path_probe_of_40_bytes": (wire.PATH_PROBE, NONCE, wire.u64(7) + bytes(5)),
         "path_echo_of_40_bytes": (wire.PATH_ECHO, NONCE, wire.u64(7) + bytes(5)),
-        "vote_of_topic_7": (wire.VOTE, NONCE, wire.u64(9) + (7).to_bytes(4, "little") + b"yes"),
+        "vote_to_all_of_topic_7_from_process_10_under_a_pair_key_of_sixes": (wire.VOTE, NONCE, wire.u64(9) + vote),
+        "last_part_of_1025_times_8_with_2_to_spare": (wire.PART, NONCE, wire.parts(b"\10" * 1025, 2)[-1]),
         "book_slots_3_and_5_in_term_2": (60, NONCE, wire.u64(2) + CHALLENGE + wire.u64(3, 5)),
         "booked_the_first_and_refused_the_second": (61, NONCE, CHALLENGE + wire.u64(1, 2)),
         "trace_after_2_hops": (26, NONCE, CHALLENGE + b"\2"),

@@ -12,6 +12,7 @@
 //! | `agreement` | whether the node's settings, epoch and clock are those of its peers |
 //! | `moves` | finding the members that are not at their listed addresses |
 //! | `gauge`, `paths`, `policy` | measuring what this node carries, and whether full-size datagrams pass |
+//! | `parts` | splitting the messages that do not fit their paths, and joining them |
 //! | `io` | what the layers read, send and count |
 //! | `signature_budget` | checking leaders' signatures, within a budget of failures for each peer |
 //! | `votes` | the client's small messages between members |
@@ -24,6 +25,7 @@ pub mod gauge;
 pub mod io;
 mod link;
 mod moves;
+mod parts;
 pub mod paths;
 pub mod peer_table;
 pub mod peers;

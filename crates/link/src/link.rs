@@ -20,6 +20,7 @@ use crate::io::outcome::DropReason;
 use crate::io::outputs::{Outputs, Transmit};
 use crate::io::run::Parcel;
 use crate::moves::{Moved, Moves, PeersTime, Twin};
+use crate::parts::Joiner;
 use crate::paths::report::PathReport;
 use crate::paths::{self, Paths};
 use crate::peers::Peers;
@@ -31,7 +32,7 @@ use crate::wire::age::Ages;
 use crate::wire::freshness::Freshness;
 use crate::wire::greeting::Greeting;
 use crate::wire::message::Message;
-use crate::wire::vote::{Topic, VoteBody};
+use crate::wire::vote::Topic;
 
 /// A released index rests for the length of a slot and this long. That outlasts any broadcast whose
 /// trees have its holder, and any packet that waits in the driver.
@@ -93,6 +94,7 @@ pub struct Link {
     paths: Paths,
     moves: Moves,
     votes: Votes,
+    joiner: Joiner,
     /// The first slot of the epoch whose addresses and transport keys are in force.
     addressed_by: Slot,
     /// The indices that have been released and are not free yet, each with the end of its rest.
@@ -118,12 +120,13 @@ impl Link {
         let env = Env::new(now, cluster, keys.key, compute);
         Self {
             freshness: Freshness::new(&env, peers.process_clock(now)),
+            votes: Votes::new(peers.process_clock(now).process),
             out: Outputs::new(now, auth, peers, seed),
             signatures: SignatureBudget::default(),
             probers: FxHashMap::default(),
             paths: Paths::default(),
             moves: Moves::default(),
-            votes: Votes::default(),
+            joiner: Joiner::default(),
             addressed_by: env.cluster.epoch_at(now).spec().first_slot,
             released: Vec::new(),
             changes: VecDeque::new(),
@@ -192,7 +195,7 @@ impl Link {
         topic: Topic,
         bytes: Bytes,
     ) -> Result<(), VoteError> {
-        self.votes.send(&self.env, &mut self.out, to, VoteBody { topic, bytes })
+        self.votes.send(&self.env, &mut self.out, to, topic, bytes)
     }
 
     /// The next vote that has arrived. Drain these after each batch of inputs.
@@ -333,6 +336,18 @@ impl Link {
         Ok(None)
     }
 
+    /// Takes an authentic [part](Message::is_part). Returns the encoded message of which it was the last to be needed.
+    pub fn join(
+        &mut self,
+        from: ValidatorIndex,
+        bytes: &[u8],
+    ) -> Result<Option<Bytes>, DropReason> {
+        let Ok(Message::Part(part)) = Message::parse(bytes) else {
+            return Err(DropReason::Malformed);
+        };
+        self.joiner.take(&self.env, from, part)
+    }
+
     /// Takes a greeting that carries a [`Move`](crate::wire::moves::Move). Its source address does not matter.
     pub fn receive_move(&mut self, greeting: &Greeting) {
         let outcome = self.moves.receive(&mut self.env, &mut self.out, greeting);
@@ -387,6 +402,7 @@ impl Link {
         self.out.clocks.sweep(now);
         self.out.asked.sweep(now);
         self.freshness.sweep(now);
+        self.joiner.sweep(now);
         self.moves.sweep(&mut self.env, &mut self.out);
         if self.moves.search(&mut self.env, &mut self.out, &self.keys) {
             self.adopt_cluster(self.env.cluster.clone());
@@ -477,6 +493,7 @@ impl Link {
         self.paths.forget_peer(peer);
         self.moves.forget_peer(&mut self.env, &mut self.out, peer);
         self.votes.forget_peer(peer);
+        self.joiner.forget_peer(peer);
         self.changes.push_back(Change::PeerForgotten(peer));
     }
 }

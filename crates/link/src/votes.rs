@@ -1,7 +1,7 @@
-//! Votes: the client's small messages to one member or to all (V1 to V3).
+//! Votes: the client's small messages to one member or to all (V1 to V4).
 //!
-//! A vote is one datagram, which the hop's MAC authenticates. It waits for nothing but the link and earlier votes.
-//! It is never acknowledged or relayed. `wire::freshness` refuses its copies.
+//! A vote is sealed for each receiver as it leaves, and waits for nothing but the link and earlier votes. Long votes
+//! take only half of the link, and short ones pass them. A vote is never acknowledged or relayed. `wire::freshness` refuses its copies.
 //!
 //! A sender has one *share* for its votes to all, and one for its votes to each single member. So a member that
 //! draws many answers cannot use up what the others need. A receiver holds each sender to the sum of the two.
@@ -17,13 +17,12 @@ use crate::cluster::epoch::ValidatorIndex;
 use crate::io::counters::Counter;
 use crate::io::env::Env;
 use crate::io::outcome::DropReason;
-use crate::io::outputs::{IP_UDP_BYTES, Outputs, Priority};
+use crate::io::outputs::{Outputs, Priority};
 use crate::rate_limiter::{Rate, RateLimiter};
 use crate::time::{Time, ms};
 use crate::wire::message::Message;
 use crate::wire::nonce::ProcessId;
-use crate::wire::packet::Body;
-use crate::wire::vote::{MAX_VOTE_BYTES, Topic, VOTE_OVERHEAD_BYTES, VoteBody};
+use crate::wire::vote::{MAX_VOTE_BYTES, SealedVote, Topic, VoteBody};
 
 /// A share is at most this fast, which is 4,000 short votes a second.
 const LARGEST_SHARE: Rate = Rate::mbit(8);
@@ -32,7 +31,9 @@ const LARGEST_SHARE: Rate = Rate::mbit(8);
 const FASTEST_LINK_MBIT: u32 = 1000;
 const PARTS_OF_LINK: u64 = 5;
 
-/// A shorter datagram is charged as this long, since it costs as much processor time.
+/// A vote is charged as its length and this much more.
+const CHARGED_OVERHEAD_BYTES: usize = 67;
+/// A shorter vote is charged as this long, since it costs as much processor time.
 const LEAST_CHARGED_BYTES: usize = 250;
 
 /// A sender may use this much of a share at once.
@@ -40,6 +41,15 @@ const SENDERS_BURST: Duration = ms(250);
 
 /// A receiver takes more at once, since a pause on either side bunches the votes of an honest sender.
 const RECEIVERS_BURST: Duration = ms(1000);
+
+/// A vote of more bytes than this is *long*.
+const LONGEST_SHORT_VOTE: usize = 1392;
+
+/// Long votes may have the whole link for this long, and then have half of it.
+const LONG_VOTES_BURST: Duration = ms(5);
+
+/// The shares leave out recovery payloads, and so do not bound what waits. No vote joins a queue that has stood for this long.
+const LONGEST_WAIT: Duration = ms(1000);
 
 /// Why a vote was not sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -63,57 +73,76 @@ pub struct ReceivedVote {
     pub from: PublicKey,
     /// Its topic.
     pub topic: Topic,
+    /// Whether it was sent to every member. Any other vote was meant for this node alone.
+    pub is_to_all: bool,
     /// The sender's bytes.
     pub bytes: Bytes,
+}
+
+/// One receiver's copy of a vote, which waits for the link.
+struct Waiting {
+    to: ValidatorIndex,
+    vote: VoteBody,
+    since: Time,
 }
 
 /// The votes that are on their way out of this node, or to its client.
 #[derive(Default)]
 pub struct Votes {
+    process: ProcessId,
     to_all: RateLimiter,
     /// These two have at most one entry for each validator.
     to_one: FxHashMap<ValidatorIndex, RateLimiter>,
     from_one: FxHashMap<ValidatorIndex, RateLimiter>,
-    /// The datagrams that wait for the link. The shares bound them, since they add up to less than it carries.
-    waiting: VecDeque<(ValidatorIndex, Body)>,
+    /// The shares and [`LONGEST_WAIT`] bound these two.
+    short: VecDeque<Waiting>,
+    long: VecDeque<Waiting>,
+    /// How far long votes have filled their half of the link.
+    half_link: RateLimiter,
     link_is_free_at: Time,
     /// The driver drains this after each batch of inputs.
     received: VecDeque<ReceivedVote>,
 }
 
 impl Votes {
+    /// The votes of this `process`.
+    pub fn new(process: ProcessId) -> Self {
+        Self { process, ..Self::default() }
+    }
+
     /// Sends a vote to the validator `to`, or else to every other member of the running epoch.
     pub fn send(
         &mut self,
         env: &Env,
         out: &mut Outputs,
         to: Option<PublicKey>,
-        vote: VoteBody,
+        topic: Topic,
+        bytes: Bytes,
     ) -> Result<(), VoteError> {
-        if vote.bytes.len() > MAX_VOTE_BYTES {
-            return Err(VoteError::TooLong(vote.bytes.len()));
+        if bytes.len() > MAX_VOTE_BYTES {
+            return Err(VoteError::TooLong(bytes.len()));
         }
         let me = index_of(env, env.public_key)?;
         let to = to.map(|key| index_of(env, key)).transpose()?;
+        let queue = if bytes.len() > LONGEST_SHORT_VOTE { &mut self.long } else { &mut self.short };
+        let is_stuck = queue.front().is_some_and(|it| env.now > it.since + LONGEST_WAIT);
         let share = to.map_or(&mut self.to_all, |peer| self.to_one.entry(peer).or_default());
-        if !share.admit(env.now, cost(env, me, &vote), SENDERS_BURST) {
+        if is_stuck || !share.admit(env.now, cost(share_of(env, me), bytes.len()), SENDERS_BURST) {
             out.count(Counter::VotesOverShare);
-            return Err(VoteError::OverShare(share.drains_to(SENDERS_BURST) - env.now));
+            let least = if is_stuck { SENDERS_BURST } else { Duration::ZERO };
+            return Err(VoteError::OverShare(least.max(share.drains_to(SENDERS_BURST) - env.now)));
         }
-        if to == Some(me) {
-            self.deliver(env, out, me, vote);
-            return Ok(());
-        }
-        // Each receiver's process is filled in as its copy leaves.
-        let body = Message::Vote(out.nonce(env), ProcessId::default(), vote).encode();
+        let vote = VoteBody { topic, is_to_all: to.is_none(), bytes };
+        let copy = |to| Waiting { to, vote: vote.clone(), since: env.now };
         match to {
-            Some(peer) => self.waiting.push_back((peer, body)),
+            Some(peer) if peer == me => self.deliver(env, out, me, vote),
+            Some(peer) => queue.push_back(copy(peer)),
             None => {
                 // Each vote starts at another member, so that none is always last, or hears everyone at once.
                 let members = env.cluster.epoch_at(env.now).members();
                 let (last, first) = members.split_at(out.rng.usize(..members.len()));
                 let others = first.iter().chain(last).filter(|member| member.index != me);
-                self.waiting.extend(others.map(|member| (member.index, body.clone())));
+                queue.extend(others.map(|member| copy(member.index)));
             }
         }
         self.tick(env, out);
@@ -126,20 +155,23 @@ impl Votes {
         env: &Env,
         out: &mut Outputs,
         from: ValidatorIndex,
-        vote: VoteBody,
+        vote: SealedVote,
     ) -> Result<(), DropReason> {
-        let both_shares = self.from_one.entry(from).or_default();
-        if !both_shares.admit(env.now, cost(env, from, &vote) / 2, RECEIVERS_BURST) {
+        let (share, both_shares) = (share_of(env, from), self.from_one.entry(from).or_default());
+        // On a slow link, one long vote takes more than the usual burst.
+        let burst = RECEIVERS_BURST.max(cost(share, MAX_VOTE_BYTES));
+        if !both_shares.admit(env.now, cost(share, vote.client_bytes()) / 2, burst) {
             return Err(DropReason::OverBudget);
         }
-        self.deliver(env, out, from, vote);
+        let vote = vote.open(out.authenticator().pair_key(from), env.cluster.key(from));
+        self.deliver(env, out, from, vote.ok_or(DropReason::Malformed)?);
         Ok(())
     }
 
     fn deliver(&mut self, env: &Env, out: &mut Outputs, from: ValidatorIndex, vote: VoteBody) {
         out.count(Counter::VotesReceived);
-        let (from, VoteBody { topic, bytes }) = (*env.cluster.key(from), vote);
-        self.received.push_back(ReceivedVote { from, topic, bytes });
+        let (from, VoteBody { topic, is_to_all, bytes }) = (*env.cluster.key(from), vote);
+        self.received.push_back(ReceivedVote { from, topic, is_to_all, bytes });
     }
 
     /// The next vote for the client.
@@ -149,26 +181,51 @@ impl Votes {
 
     /// When [`Self::tick`] is next needed.
     pub fn wake_at(&self) -> Time {
-        if self.waiting.is_empty() { Time::NEVER } else { self.link_is_free_at }
+        match (self.short.is_empty(), self.long.is_empty()) {
+            (true, true) => Time::NEVER,
+            (true, false) => self.link_is_free_at.max(self.long_is_due_at()),
+            (false, _) => self.link_is_free_at,
+        }
+    }
+
+    fn long_is_due_at(&self) -> Time {
+        self.half_link.drains_to(LONG_VOTES_BURST)
     }
 
     /// Sends the votes that wait, until the link is busy.
     pub fn tick(&mut self, env: &Env, out: &mut Outputs) {
-        while let Some((peer, body)) = self.waiting.pop_front() {
+        while !self.short.is_empty() || (!self.long.is_empty() && self.long_is_due_at() <= env.now)
+        {
             if let Some(free_at) = out.link_busy_until(env, Priority::Vote) {
                 self.link_is_free_at = free_at;
-                return self.waiting.push_front((peer, body));
+                return;
             }
-            out.count(Counter::VotesSent);
-            out.send(env, peer, body);
+            if let Some(copy) = self.short.pop_front() {
+                self.transmit(env, out, copy);
+            } else if let Some(copy) = self.long.pop_front() {
+                let before = out.counters()[Counter::SentBytes];
+                self.transmit(env, out, copy);
+                let bytes = (out.counters()[Counter::SentBytes] - before) as usize;
+                self.half_link.charge(env.now, env.link_rate.time_for(2 * bytes));
+            }
         }
+    }
+
+    fn transmit(&self, env: &Env, out: &mut Outputs, Waiting { to, vote, .. }: Waiting) {
+        let nonce = out.nonce(env);
+        let pair_key = out.authenticator().pair_key(to);
+        let sealed = vote.seal(pair_key, &env.public_key, (self.process, nonce.0));
+        out.count(Counter::VotesSent);
+        // The receiver's process is filled in as the vote leaves.
+        out.send_message(env, to, &Message::Vote(nonce, ProcessId::default(), sealed));
     }
 
     /// Wipes what is kept by the index `peer`.
     pub fn forget_peer(&mut self, peer: ValidatorIndex) {
         self.to_one.remove(&peer);
         self.from_one.remove(&peer);
-        self.waiting.retain(|&(to, _)| to != peer);
+        self.short.retain(|it| it.to != peer);
+        self.long.retain(|it| it.to != peer);
     }
 }
 
@@ -178,13 +235,16 @@ fn index_of(env: &Env, key: PublicKey) -> Result<ValidatorIndex, VoteError> {
     index.ok_or(VoteError::NotMember(key))
 }
 
-/// How long `vote` takes at the rate of one of its sender's shares.
-fn cost(env: &Env, sender: ValidatorIndex, vote: &VoteBody) -> Duration {
+/// How long a vote of so many `bytes` takes at the rate of `share`.
+fn cost(share: Rate, bytes: usize) -> Duration {
+    share.time_for((CHARGED_OVERHEAD_BYTES + bytes).max(LEAST_CHARGED_BYTES))
+}
+
+/// The rate of each of the shares of `sender`.
+fn share_of(env: &Env, sender: ValidatorIndex) -> Rate {
     let epoch = env.cluster.epoch_at(env.now);
     let declared = epoch.member(sender).map(|member| member.link_mbit).filter(|&mbit| mbit > 0);
     let link = Rate::mbit(declared.unwrap_or(u32::MAX).min(FASTEST_LINK_MBIT).into());
     let others = (epoch.members().len() as u64 - 1).max(1);
-    let share = Rate(link.0 / PARTS_OF_LINK / others).min(LARGEST_SHARE);
-    let bytes = IP_UDP_BYTES + VOTE_OVERHEAD_BYTES + vote.bytes.len();
-    share.time_for(bytes.max(LEAST_CHARGED_BYTES))
+    Rate(link.0 / PARTS_OF_LINK / others).min(LARGEST_SHARE)
 }

@@ -102,7 +102,7 @@ impl Messenger {
         .await)
     }
 
-    /// Reads, at a follower, the votes of `topic` that its upstreams receive or send to all. At a validator it reads its own.
+    /// Reads, at a follower, the votes of `topic` that went to all validators. At a validator it reads those that it receives or sends.
     ///
     /// They come from the upstream that feeds the node its blocks, beginning a moment after the call, and some may be lost
     /// or repeated when that changes. An upstream can forge them, so check their signatures.

@@ -1,6 +1,6 @@
 //! Passing votes on to the followers that ask for their topic.
 //!
-//! A topic that someone reads has a *feed*. It gets the votes that this node receives or sends to all, and those that the node
+//! A topic that someone reads has a *feed*. It gets the votes to all that this node receives or sends, and those that the node
 //! asks of the upstream which feeds it blocks. So votes go down the same trees as blocks, and each comes once.
 
 use std::collections::HashMap;
@@ -105,7 +105,7 @@ impl VoteFeeds {
     }
 
     pub fn offer(&self, vote: &ReceivedVote) {
-        if self.is_wanted.load(Relaxed) {
+        if vote.is_to_all && self.is_wanted.load(Relaxed) {
             let _ = self.arrivals.try_send(vote.clone());
         }
     }
@@ -113,7 +113,7 @@ impl VoteFeeds {
     /// Hands out the votes that are offered, for ever.
     pub async fn spread(&self) {
         let mut arrived = self.arrived.lock().await;
-        while let Some(ReceivedVote { from, topic, bytes }) = arrived.recv().await {
+        while let Some(ReceivedVote { from, topic, bytes, .. }) = arrived.recv().await {
             self.hand_out(topic, (PassedVote { from, via: None, bytes, missed: 0 }, 0));
         }
     }

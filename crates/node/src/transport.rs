@@ -227,10 +227,10 @@ impl Transport {
     }
 
     /// Sends a vote to one validator, which may be this one. A *vote* is any message of up to
-    /// [`MAX_VOTE_BYTES`](crate::MAX_VOTE_BYTES). It leaves ahead of all shreds, as one datagram.
+    /// [`MAX_VOTE_BYTES`](crate::MAX_VOTE_BYTES). It leaves ahead of all shreds.
     ///
     /// It may be lost or overtaken, so send it again if it matters. It cannot be forged, and is
-    /// delivered at most once. It is not encrypted.
+    /// delivered at most once. Only its receiver can read it.
     ///
     /// # Errors
     /// [`Error::Vote`] if it is too long, if either end is not a member, or if this node has spent its share for `to`.
@@ -257,8 +257,8 @@ impl Transport {
 
     /// Reads the votes of `topic` that arrive from now on. Each of up to 64 readers gets all of its topic.
     ///
-    /// A reader keeps 16,384 unread votes, in equal parts for the members. Beyond its part a sender's
-    /// oldest votes are dropped, and [`Vote::missed`](crate::Vote::missed) counts them.
+    /// A reader keeps 16,384 unread votes, in equal parts for the members, and a vote counts once for each 1,392 bytes.
+    /// Beyond its part a sender's oldest votes are dropped, and [`Vote::missed`](crate::Vote::missed) counts them.
     pub async fn votes(&self, topic: Topic) -> Result<Votes, Error> {
         self.mailer().call(|reply| Command::ReadVotes(topic, reply)).await
     }

@@ -40,6 +40,24 @@ impl Slab {
         slab
     }
 
+    /// Codes any `bytes` as a set's are coded, with no header or tree. They must fit the shape's data rows.
+    pub fn coding(shape: Shape, bytes: &[u8]) -> Self {
+        Self::padded(shape, bytes).encoded()
+    }
+
+    /// The data rows of such a slab, from as many distinct `rows` as there are data rows. Nothing is checked.
+    pub fn decoding<'a>(
+        shape: Shape,
+        rows: impl Iterator<Item = (u8, &'a Payload)> + Clone,
+    ) -> Bytes {
+        let mut slab = Self::new(shape);
+        rows.clone().for_each(|(index, payload)| *slab.row_mut(index) = *payload);
+        if rows.clone().any(|(index, _)| usize::from(index) >= shape.data()) {
+            slab.complete(rows.map(|(index, _)| index));
+        }
+        Bytes::from_owner(slab.data)
+    }
+
     /// The set's shape.
     pub fn shape(&self) -> Shape {
         self.shape

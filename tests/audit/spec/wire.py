@@ -8,6 +8,7 @@ from nacl import bindings
 from nacl.exceptions import BadSignatureError
 from nacl.signing import VerifyKey
 
+from spec import coding
 from spec.cluster import kdf
 from spec.shreds import BareShred, Malformed, Shred
 
@@ -32,7 +33,7 @@ ALL_BARE = (*BARE_IN_TREES, BARE_DIRECT)
 ) = range(1, 15)  # fmt: skip
 FOLLOW, OFFER, STATUS = 20, 21, 30
 PATH_PROBE, PATH_ECHO = 40, 41
-VOTE = 50
+PART, VOTE = 16, 50
 ASKING = (PROBE, ASK_SHREDS, ASK_HEADERS, ASK_TAIL, ASK_STATUS, ASK_RELAY_MAP, FOLLOW)
 FULL, FREE, HELD = range(3)
 _UNKNOWN, _LONGEST_BITMAP = 255, 1280
@@ -46,6 +47,21 @@ Status = namedtuple("Status", "spare_mbit done lacking")
 def map_id(kind):
     """The id of the relay map that a kind of `IN_TREES` names."""
     return kind - (BARE if kind in BARE_IN_TREES else TREE)
+
+
+def seal_vote(pair_key: bytes, sender: bytes, process: int, number: int, vote: bytes) -> bytes:
+    """What follows the receiver's process in a `Vote` (V4)."""
+    key = kdf("kestrel turbine v7 vote key", pair_key + sender + u64(process))
+    nonce = u64(number) + bytes(4)
+    return u64(process, number) + bindings.crypto_aead_chacha20poly1305_ietf_encrypt(vote, None, nonce, key)
+
+
+def parts(whole: bytes, r: int) -> list[bytes]:
+    """The rest of each `Part` of the encoded message `whole` (W15)."""
+    size = coding.PAYLOAD
+    data = [whole[at : at + size].ljust(size, b"\0") for at in range(0, len(whole), size)]
+    payloads = [*data, *coding.recovery(data, r)]
+    return [struct.pack("<HBB", len(whole), r, i) + payload for i, payload in enumerate(payloads)]
 
 
 class Link:

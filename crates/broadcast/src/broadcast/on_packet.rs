@@ -9,6 +9,7 @@ use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::counters::Counter;
 use kestrel_link::io::env::Env;
 use kestrel_link::io::outcome::{Accepted, DropReason};
+use kestrel_link::wire::message::Message;
 use kestrel_link::wire::packet::{Body, Packet, Route};
 use kestrel_plane::{Handover, Order, Referral, awaited_slot};
 use kestrel_shred::{Shred, Slot, VerifiedShred};
@@ -23,8 +24,23 @@ use crate::serve::TREES_REACH_ALL;
 type Outcome = Result<Accepted, DropReason>;
 
 impl Broadcast {
-    pub(super) fn handle_referred(&mut self, link: &mut Link, why: Referral, came: Handover) {
+    pub(super) fn handle_referred(
+        &mut self,
+        link: &mut Link,
+        mut why: Referral,
+        mut came: Handover,
+    ) {
         let is_counted = came.is_counted;
+        if let Body::Message(bytes) = &mut came.packet.body
+            && Message::is_part(bytes)
+        {
+            match link.join(came.from, bytes) {
+                Ok(Some(whole)) => *bytes = whole,
+                outcome => return link.out.count_outcome(outcome.map(|_| Accepted::Message)),
+            }
+            // The shard could not tell whether the message must wait for its slot.
+            why = if came.from.is_guest() { Referral::Guest } else { Referral::Unopened };
+        }
         let outcome = match why {
             Referral::Guest => {
                 return self.outputs.push_back(Output::FromGuest(came.from, came.packet));

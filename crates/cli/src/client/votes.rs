@@ -12,7 +12,7 @@ use serde_json::json;
 use super::{Connection, read_input};
 use crate::Outcome;
 
-/// Send a file of up to 1,392 bytes to one member, or to all the others. It is not promised to arrive.
+/// Send a file of up to 16,384 bytes to one member, or to all the others. It is not promised to arrive.
 #[derive(clap::Args)]
 pub struct SendArgs {
     /// The file with the vote's bytes, or `-` for standard input.

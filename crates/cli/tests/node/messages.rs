@@ -3,7 +3,7 @@
 use futures_util::future::try_join_all;
 use kestrel_api::client::{retry_after, was_not_delivered};
 use kestrel_api::{Client, Code, Status, Target};
-use kestrel_node::{MAX_VOTE_BYTES, Topic, generate_key};
+use kestrel_node::{Topic, generate_key};
 use rustix::process::Signal;
 
 use crate::devnet::{Devnet, eventually, patiently, random_bytes};
@@ -86,12 +86,23 @@ async fn a_follower_hears_votes_and_a_refused_vote_gives_its_wait() {
     let (net, clients) = Devnet::with_followers(1, 0, 1).launch().await;
     fed(&clients[1], key(&net, 0), 1).await;
     let mut votes = clients[1].votes_from_upstreams(TOPIC).await.unwrap();
-    let send = eventually(async || clients[0].send_vote_to_all(TOPIC, "yes").await.err());
+    let send = eventually(async || {
+        clients[0].send_vote(key(&net, 0), TOPIC, "for the upstream alone").await.unwrap();
+        clients[0].send_vote_to_all(TOPIC, "yes").await.err()
+    });
     let vote =
         tokio::select! { vote = votes.next() => vote.unwrap(), why = send => panic!("{why}") };
     assert_eq!((vote.from, vote.via, vote.bytes), (key(&net, 0), Some(key(&net, 0)), "yes".into()));
+    let longest = vec![7; kestrel_node::MAX_VOTE_BYTES];
+    clients[0].send_vote(key(&net, 0), TOPIC, "for the upstream alone").await.unwrap();
+    clients[0].send_vote_to_all(TOPIC, longest.clone()).await.unwrap();
+    while let bytes = votes.next().await.unwrap().bytes
+        && bytes != longest
+    {
+        assert_eq!(bytes, "yes");
+    }
 
-    let burst = (0..5000).map(|_| clients[0].send_vote_to_all(Topic(4), vec![0; MAX_VOTE_BYTES]));
+    let burst = (0..5000).map(|_| clients[0].send_vote_to_all(Topic(4), vec![0; 1392]));
     let refusal = try_join_all(burst).await.unwrap_err();
     assert!(retry_after(&refusal).is_some_and(|wait| (1..=10).contains(&wait.as_millis())));
     let metrics = http_get(net.port + 2, "/metrics");

@@ -50,5 +50,5 @@ async fn the_command_sends_and_prints_votes() {
     assert_eq!(printed, format!("{} yes\\n\n", clients[0].status().await.unwrap().key));
 
     net.write("vote", [0; MAX_VOTE_BYTES + 1]);
-    net.at(0, "send-vote vote").says(1, "may be at most 1392");
+    net.at(0, "send-vote vote").says(1, "may be at most 16384");
 }

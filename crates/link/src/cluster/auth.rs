@@ -143,6 +143,11 @@ impl Authenticator {
         self.sealer(to).seal(body)
     }
 
+    /// The key that this node shares with a validator.
+    pub(crate) fn pair_key(&self, peer: ValidatorIndex) -> &PairKey {
+        &self.keys[peer.get()]
+    }
+
     pub(crate) fn sealer(&self, to: ValidatorIndex) -> Sealer {
         if to.is_guest() {
             return self.guests.get(to).expect("it is a guest").path_keys.sealer();

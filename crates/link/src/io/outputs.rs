@@ -21,6 +21,7 @@ pub use crate::io::pacer::Priority;
 use crate::io::pacer::{DRAIN_STEP, Pacer};
 use crate::io::port::Port;
 use crate::io::run::{Contents, Parcel, Run};
+use crate::parts;
 use crate::paths::sizes::Sizes;
 use crate::peers::Peers;
 use crate::policy::{STANDING_QUEUE, USABLE_SHARE};
@@ -30,7 +31,7 @@ use crate::wire::age::AskedSlots;
 use crate::wire::feedback::Report;
 use crate::wire::greeting::Greeting;
 use crate::wire::lease::Offer;
-use crate::wire::message::{Flow, Message, Probe};
+use crate::wire::message::{Batching, Flow, Message, Probe};
 use crate::wire::nonce::{Nonce, ProcessId};
 pub use crate::wire::packet::IP_UDP_BYTES;
 use crate::wire::packet::{Body, MAX_DATAGRAM_BYTES, Packet, PairKey};
@@ -251,9 +252,25 @@ impl Outputs {
     }
 
     fn seal_as_it_is(&mut self, env: &Env, to: ValidatorIndex, body: Body, is_bulk: bool) {
-        debug_assert!(body.wire_len() <= MAX_DATAGRAM_BYTES, "the datagram would be fragmented");
+        if let Body::Message(bytes) = &body
+            && body.wire_len() > self.sizes.of(to).min(MAX_DATAGRAM_BYTES)
+            && body.batching() == Batching::IfSound
+        {
+            return self.split(env, to, bytes, is_bulk);
+        }
         self.charge(env, 1, body.wire_len());
         self.queue(to, Contents::One(Some(body)), is_bulk);
+    }
+
+    /// Sends a message in parts. The message has been admitted, and its recovery payloads have not (T4).
+    fn split(&mut self, env: &Env, to: ValidatorIndex, message: &[u8], is_bulk: bool) {
+        let nonce = self.nonce(env);
+        let id = self.peers.mac(("split", nonce.0));
+        for (part, is_recovery) in parts::split(id, message, self.peers.loss()) {
+            if !is_recovery || to.is_guest() || self.peers.admit_unchallenged(env.now, to, &part) {
+                self.seal_as_it_is(env, to, part, is_bulk);
+            }
+        }
     }
 
     fn queue(&mut self, to: ValidatorIndex, contents: Contents, is_bulk: bool) {

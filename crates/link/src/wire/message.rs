@@ -1,4 +1,4 @@
-//! Everything that travels besides shreds. Each message fits one datagram.
+//! Everything that travels besides shreds. A message that does not fit its path is split into parts.
 
 use std::mem::take;
 
@@ -12,6 +12,7 @@ use crate::wire::lease::{Follow, Offer, Trace};
 use crate::wire::nonce::{Nonce, ProcessId};
 use crate::wire::packet::MAX_DATAGRAM_BYTES;
 use crate::wire::packet::{Body, Route};
+use crate::wire::part::Part;
 use crate::wire::path_probe::PathProbe;
 use crate::wire::relay_map::{RelayMapId, RelayMapPart};
 use crate::wire::shown::Shown;
@@ -19,7 +20,7 @@ use crate::wire::shred_bitmap::ShredBitmap;
 use crate::wire::status::Status;
 use crate::wire::stripes::{Grant, Wish};
 use crate::wire::trust::{AskEpoch, Decided, EpochPart};
-use crate::wire::vote::VoteBody;
+use crate::wire::vote::SealedVote;
 
 /// The most headers in one [`Message::Headers`].
 pub const HEADERS_PER_MESSAGE: usize = 11;
@@ -75,7 +76,9 @@ pub enum Message {
     /// The answer.
     PathEcho(Nonce, PathProbe),
     /// A small message from the sender's client to the receiver's. Only the process that it names may deliver it.
-    Vote(Nonce, ProcessId, VoteBody),
+    Vote(Nonce, ProcessId, SealedVote),
+    /// A part of a message that does not fit its path.
+    Part(Part),
     /// Book these slots of mine for one process.
     Book(Nonce, Book),
     /// The keeper's answer.
@@ -153,6 +156,7 @@ const ASK_RELAY_MAP: u8 = 11;
 const FORGOTTEN: u8 = 15;
 const CLOCK: u8 = 13;
 const SHOWN: u8 = 14;
+const PART: u8 = 16;
 const FOLLOW: u8 = 20;
 const OFFER: u8 = 21;
 const ASK_DECIDED: u8 = 22;
@@ -201,9 +205,9 @@ pub enum Batching {
 }
 
 impl Body {
-    /// Whether it is a [`Message::Vote`].
+    /// Whether it is a [`Message::Vote`], or a part, which on an ordinary path is always that of a vote.
     pub fn is_vote(&self) -> bool {
-        matches!(self, Self::Message(bytes) if bytes.starts_with(&[VOTE]))
+        matches!(self, Self::Message(bytes) if matches!(bytes.first(), Some(&(VOTE | PART))))
     }
 
     /// How a driver may join it with other datagrams of its length.
@@ -336,6 +340,11 @@ impl Message {
                 vote.write_to(&mut out);
                 out
             }
+            Self::Part(part) => {
+                let mut out = start(PART, part.split.id);
+                part.write_to(&mut out);
+                out
+            }
             Self::Book(nonce, book) => {
                 let mut out = start(BOOK, nonce.0);
                 book.write_to(&mut out);
@@ -371,6 +380,11 @@ impl Message {
             }
         };
         Body::Message(bytes.into())
+    }
+
+    /// Whether an encoded message is a [`Message::Part`].
+    pub fn is_part(bytes: &[u8]) -> bool {
+        bytes.starts_with(&[PART])
     }
 
     /// The slot of an encoded message that is a part of a relay map.
@@ -444,6 +458,7 @@ impl Message {
             ),
             WISH => Self::Wish(nonce, Wish::read(rest)?),
             GRANT => Self::Grant(nonce, Grant::read(take(rest))?),
+            PART => Self::Part(Part::read(word, rest)?),
             BOOK => Self::Book(nonce, Book::read(rest)?),
             BOOKED => Self::Booked(nonce, Booked::read(rest)?),
             FOLLOW => Self::Follow(nonce, Follow::read(rest)?),
@@ -459,7 +474,7 @@ impl Message {
             VOTE => Self::Vote(
                 nonce,
                 ProcessId(rest.try_get_u64_le().ok()?),
-                VoteBody::read(take(rest))?,
+                SealedVote::read(take(rest))?,
             ),
             HEADERS => {
                 let headers = list(rest, HEADERS_PER_MESSAGE)?.iter().map(Header::from_bytes);

@@ -12,6 +12,7 @@ pub mod message;
 pub mod moves;
 pub mod nonce;
 pub mod packet;
+pub mod part;
 pub mod path_probe;
 pub mod peer_clocks;
 pub mod relay_map;

@@ -64,7 +64,11 @@ impl PeerClocks {
         let Body::Message(bytes) = &body else { return body };
         let Some(own) = Message::asking_nonce(bytes) else { return body };
         let nonce = self.convert(env, to, own);
-        self.unanswered.insert((to, nonce), bytes.clone());
+        // Only the type, the nonce and the process are needed of a vote that is never sent again, and it may be long.
+        let is_final = body.is_vote() && !nonce.is_wall_time();
+        let kept =
+            if is_final { Bytes::copy_from_slice(&bytes[..1 + 8 + 8]) } else { bytes.clone() };
+        self.unanswered.insert((to, nonce), kept);
         self.sent[usize::from(body.is_vote())].push_back((env.now, (to, nonce)));
         self.sweep(env.now);
         if nonce == own { body } else { Message::with_nonce(bytes, nonce, self.process(to)) }

@@ -64,6 +64,7 @@ fn the_votes_of_a_topic_that_is_asked_for_go_down_a_chain_of_followers() {
         for voter in [&upstream, &other] {
             let vote = until(async || {
                 voter.node.send_vote_to_all(Topic(1), "another topic").await.unwrap();
+                voter.node.send_vote(upstream.key(), TOPIC, "for one validator").await.unwrap();
                 voter.node.send_vote_to_all(TOPIC, "yes").await.unwrap();
                 false
             });

@@ -4,6 +4,7 @@
 //! the senders that have sent the most, and no sender can push out another's.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::mem::take;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use bytes::Bytes;
@@ -15,6 +16,8 @@ use crate::error::Error;
 
 /// The members share this many places in each reader's queue equally.
 const PLACES: usize = 16_384;
+/// A longer vote takes several places.
+const PLACE_BYTES: usize = 1392;
 
 /// The most readers that may be open.
 const MAX_READERS: usize = 64;
@@ -67,11 +70,25 @@ impl VoteStats {
     }
 }
 
-/// One sender's votes that a reader has yet to take. It is never empty.
+/// One sender's votes that a reader has yet to take.
 #[derive(Default)]
 struct Unread {
     votes: VecDeque<Bytes>,
+    /// The places that those take.
+    places: usize,
+    /// How often the sender is in [`Votes::senders`]. That is more than it has votes, if a long one has pushed out several.
+    listed: usize,
     missed: u64,
+}
+
+fn places(vote: &Bytes) -> usize {
+    vote.len().div_ceil(PLACE_BYTES).max(1)
+}
+
+impl Unread {
+    fn pop(&mut self) -> Option<Bytes> {
+        self.votes.pop_front().inspect(|vote| self.places -= places(vote))
+    }
 }
 
 #[derive(Clone, Default)]
@@ -93,16 +110,20 @@ pub struct Votes {
 impl Votes {
     /// The next vote. If the call is cancelled, no vote is lost. It fails only once the node has stopped.
     pub async fn next(&mut self) -> Result<Vote, Error> {
-        const QUEUED: &str = "a sender is listed once for each of its unread votes";
-        let from = self.senders.recv().await.ok_or(Error::Stopped)?;
-        let mut by_sender = self.unread.lock();
-        let unread = by_sender.get_mut(&from).expect(QUEUED);
-        let bytes = unread.votes.pop_front().expect(QUEUED);
-        let missed = std::mem::take(&mut unread.missed);
-        if unread.votes.is_empty() {
-            by_sender.remove(&from);
+        loop {
+            let from = self.senders.recv().await.ok_or(Error::Stopped)?;
+            let mut by_sender = self.unread.lock();
+            let unread = by_sender.get_mut(&from).expect("a sender that is listed has an entry");
+            let vote =
+                unread.pop().map(|bytes| Vote { from, bytes, missed: take(&mut unread.missed) });
+            unread.listed -= 1;
+            if unread.listed == 0 {
+                by_sender.remove(&from);
+            }
+            if let Some(vote) = vote {
+                return Ok(vote);
+            }
         }
-        Ok(Vote { from, bytes, missed })
     }
 }
 
@@ -143,11 +164,14 @@ impl VoteReaders {
             let mut by_sender = reader.unread.lock();
             let unread = by_sender.entry(vote.from).or_default();
             unread.votes.push_back(vote.bytes.clone());
-            if unread.votes.len() > PLACES.div_ceil(members) {
-                unread.votes.pop_front();
+            unread.places += places(&vote.bytes);
+            while unread.places > PLACES.div_ceil(members) && unread.votes.len() > 1 {
+                unread.pop();
                 unread.missed += 1;
                 self.unread += 1;
-            } else {
+            }
+            if unread.listed < unread.votes.len() {
+                unread.listed += 1;
                 let _ = reader.senders.send(vote.from);
             }
         }
@@ -163,7 +187,21 @@ mod tests {
 
     fn vote(sender: u8, number: usize) -> ReceivedVote {
         let (from, bytes) = (PublicKey([sender; 32]), number.to_string().into());
-        ReceivedVote { from, topic: Topic(1), bytes }
+        ReceivedVote { from, topic: Topic(1), is_to_all: true, bytes }
+    }
+
+    #[test]
+    fn a_long_vote_takes_the_places_of_several_short_ones() {
+        let (mut readers, members) = (VoteReaders::default(), PLACES / 16);
+        let mut slow = readers.add(Topic(1)).unwrap();
+        let long = ReceivedVote { bytes: vec![0; 12 * PLACE_BYTES].into(), ..vote(1, 0) };
+        (0..16).for_each(|number| readers.deliver(&vote(1, number), members));
+        (0..1000).for_each(|_| readers.deliver(&long, members));
+        readers.deliver(&vote(1, 16), members);
+        drop(readers);
+        let read = std::iter::from_fn(|| block_on(slow.next()).ok());
+        let read = Vec::from_iter(read.map(|vote| (vote.bytes.len(), vote.missed)));
+        assert_eq!(read, [(long.bytes.len(), 16 + 999), (2, 0)]);
     }
 
     #[test]

@@ -105,7 +105,7 @@ impl<H: Host> Core<H> {
                 self.vote_readers.stats.note_sent(topic, sent.is_ok());
                 if sent.is_ok() && to.is_none() {
                     let from = self.protocol.env.public_key;
-                    self.host.note_vote(&ReceivedVote { from, topic, bytes });
+                    self.host.note_vote(&ReceivedVote { from, topic, is_to_all: true, bytes });
                 }
                 answer(reply, sent.map_err(Error::from))
             }

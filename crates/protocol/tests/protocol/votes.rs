@@ -2,7 +2,7 @@
 
 use kestrel_protocol::{
     Body, Counter, MAX_VOTE_BYTES, Message, ReceivedVote, ScheduleKind, Time, Topic, ValidatorFile,
-    ValidatorIndex, VoteBody, VoteError,
+    ValidatorIndex, VoteError,
 };
 
 use crate::net::{Disk, Net, Sent, bytes, file, key, ms, with_links};
@@ -20,7 +20,16 @@ fn received(net: &mut Net, node: usize) -> Vec<ReceivedVote> {
 }
 
 fn vote_of(node: usize, vote: &[u8]) -> ReceivedVote {
-    ReceivedVote { from: key(node).public(), topic: TOPIC, bytes: vote.to_vec().into() }
+    ReceivedVote {
+        from: key(node).public(),
+        topic: TOPIC,
+        is_to_all: false,
+        bytes: vote.to_vec().into(),
+    }
+}
+
+fn to_all(vote: ReceivedVote) -> ReceivedVote {
+    ReceivedVote { is_to_all: true, ..vote }
 }
 
 fn is_vote(sent: &Sent) -> bool {
@@ -52,7 +61,7 @@ fn a_vote_reaches_one_member_or_all_the_others_on_either_schedule() {
         send(&mut net, 3, Some(2), b"").unwrap();
         send(&mut net, 0, Some(0), b"own").unwrap();
         net.run(100);
-        let (to_all, empty) = (vote_of(0, &longest), vote_of(3, b""));
+        let (to_all, empty) = (to_all(vote_of(0, &longest)), vote_of(3, b""));
         let own = vec![vote_of(0, b"own")];
         let expected = [own, vec![to_all.clone()], vec![to_all.clone(), empty], vec![to_all]];
         assert_eq!([0, 1, 2, 3].map(|node| received(&mut net, node)), expected);
@@ -161,11 +170,10 @@ fn a_receiver_takes_every_vote_of_a_sender_that_uses_both_its_shares_in_full() {
 fn a_member_that_floods_is_held_to_its_shares_and_costs_no_other_a_vote() {
     let mut net = running(file([1, 1, 1]));
     let last = recorded_vote(&mut net, b"first").pop().unwrap();
-    let Some(Message::Vote(mut nonce, process, _)) = message(&last) else { panic!() };
+    let Some(Message::Vote(mut nonce, process, vote)) = message(&last) else { panic!() };
     for _ in 0..20_000 {
         nonce.0 += 1;
-        let vote = VoteBody { topic: TOPIC, bytes: "flood".into() };
-        net.inject(1, 0, Message::Vote(nonce, process, vote).encode());
+        net.inject(1, 0, Message::Vote(nonce, process, vote.clone()).encode());
     }
     assert_eq!(received(&mut net, 0).len(), 8001, "a second of two shares, and one more");
     assert_eq!(net.nodes[0].count(Counter::PacketOverBudget), 20_000 - 8001);
@@ -211,6 +219,116 @@ fn a_sender_of_more_votes_than_it_remembers_still_learns_a_restarted_members_clo
         net.run(10);
     }
     assert!(received(&mut net, 1).len() > 400);
+}
+
+fn encoded(body: &Body) -> &[u8] {
+    let Body::Message(bytes) = body else { panic!("it is no message") };
+    bytes
+}
+
+#[test]
+fn no_two_votes_are_sealed_alike_even_if_their_sender_restarts_with_its_clock_set_back() {
+    const SECRET: [u8; 32] = [0; 32];
+    let mut streams = std::collections::BTreeSet::new();
+    let mut numbers = std::collections::BTreeSet::new();
+    for seed in 0..3 {
+        // Each net has the same keys and the same times, and its nodes have been started at another.
+        let mut net = Net::new(file([1, 1, 1]));
+        net.run(1 + seed);
+        (0..3).for_each(|node| net.restart(node, Disk::default()));
+        net.run(3000 - seed);
+        net.record();
+        for from in [0, 0, 1, 2] {
+            send(&mut net, from, None, &SECRET).unwrap();
+        }
+        for sent in net.recorded().into_iter().filter(is_vote) {
+            let (head, sealed) = encoded(&sent.body).split_at(1 + 4 * 8);
+            numbers.insert(head[1 + 3 * 8..].to_vec());
+            assert!(streams.insert(sealed[5..][..SECRET.len()].to_vec()));
+        }
+    }
+    assert!(streams.len() == 3 * 8 && !streams.contains(&SECRET[..]));
+    assert!(numbers.len() <= 8, "the cipher's nonces did repeat, under other keys");
+}
+
+#[test]
+fn a_vote_that_its_sender_has_not_sealed_for_this_receiver_is_dropped() {
+    let mut net = running(file([1, 1, 1]));
+    let Some(Message::Vote(mut nonce, process, _)) =
+        message(&recorded_vote(&mut net, b"first").pop().unwrap())
+    else {
+        panic!()
+    };
+    for (from, to) in [(0, 1), (1, 2)] {
+        net.record();
+        send(&mut net, from, Some(to), b"yes").unwrap();
+        let Some(Message::Vote(.., vote)) = message(&net.recorded()[0].body) else { panic!() };
+        nonce.0 += 1;
+        net.inject(1, 0, Message::Vote(nonce, process, vote).encode());
+    }
+    assert_eq!((received(&mut net, 0), net.nodes[0].count(Counter::PacketMalformed)), (vec![], 2));
+}
+
+#[test]
+fn the_longest_votes_bear_loss_at_any_mtu_and_come_once() {
+    for mtu in [1280, 1500, 9000] {
+        let mut net = running(file([1, 1]));
+        (0..2).for_each(|node| net.set_mtu(node, mtu));
+        recorded_vote(&mut net, b"first");
+        net.loss = 0.15;
+        let votes = Vec::from_iter((0..500).map(|seed| bytes(MAX_VOTE_BYTES, seed)));
+        for vote in &votes {
+            send(&mut net, 1, Some(0), vote).unwrap();
+            net.run(20);
+        }
+        net.run(100);
+        let got = received(&mut net, 0);
+        let mut sent = votes.iter();
+        assert!(
+            got.iter().all(|vote| sent.any(|it| *it == vote.bytes)),
+            "each comes once, unaltered"
+        );
+        assert!(got.len() >= 485, "{} at an MTU of {mtu}", got.len());
+    }
+}
+
+#[test]
+fn a_receiver_takes_a_longest_vote_of_each_share_at_once_however_slow_the_link() {
+    let mut net = running(with_links(30, 2));
+    recorded_vote(&mut net, b"first");
+    for to in [Some(0), None] {
+        send(&mut net, 1, to, &[0; MAX_VOTE_BYTES]).unwrap();
+    }
+    net.run(8000);
+    assert_eq!(received(&mut net, 0).len(), 2);
+}
+
+#[test]
+fn long_votes_leave_half_of_the_link_to_blocks_and_short_votes_pass_them() {
+    let mut net = running(with_links(100, 100));
+    send(&mut net, 0, None, b"first").unwrap();
+    net.publish(5, None, &bytes(2_000_000, 1));
+    net.run(50);
+    net.record();
+    let asked_at = net.now;
+    send(&mut net, 0, None, &[0; MAX_VOTE_BYTES]).unwrap();
+    net.run(20);
+    send(&mut net, 0, Some(1), b"yes").unwrap();
+    net.run(180);
+    let own = Vec::from_iter(net.recorded().into_iter().filter(|sent| sent.from == 0));
+    let short = own.iter().find(|sent| is_vote(sent)).unwrap();
+    assert!(short.at - asked_at < ms(25));
+    let bytes = |of_votes| {
+        let picked = own.iter().filter(|sent| sent.body.is_vote() == of_votes);
+        picked.map(|sent| sent.body.wire_len()).sum::<usize>()
+    };
+    // The link carries 2.5 MB in that time.
+    assert!(
+        bytes(true) > 1_000_000 && bytes(false) > 800_000,
+        "{} and {}",
+        bytes(true),
+        bytes(false)
+    );
 }
 
 /// Gives `node` the votes and clocks that were recorded for it, while its monotonic clock shows `time`. Returns them.

@@ -76,7 +76,11 @@ fn a_vote_passes_the_shreds_that_wait_for_a_send_thread() {
     let vote = Message::Vote(
         Nonce(0),
         Default::default(),
-        VoteBody { topic: Topic(0), bytes: "yes".into() },
+        VoteBody { topic: Topic(0), is_to_all: false, bytes: "yes".into() }.seal(
+            &[1; 16].into(),
+            &kestrel_shred::PublicKey([2; 32]),
+            Default::default(),
+        ),
     );
     let vote = Packet { sender: KeyPrefix(0), tag: 0, body: vote.encode() };
     outbox.push_for(to, Datagrams::Packet(vote.clone()), false);
