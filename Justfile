@@ -130,6 +130,18 @@ simplex:
     cargo run --locked -- --seconds 3 --changes
     cargo run --locked -- --seconds 2 --block-bytes 8000000 --loss 0.15 --faults
 
+# Build and lint the chain in examples/chain. Needs npm.
+[working-directory('examples/chain')]
+build-chain:
+    npm ci --no-audit --no-fund
+    npm run build
+    npm run lint
+
+# Take that chain through its life on real nodes.
+[working-directory('examples/chain')]
+chain:
+    KESTREL=${KESTREL:-$PWD/../../target/release/kestrel} npm test
+
 # Check the dependencies' licences and sources. Needs cargo-deny.
 licenses:
     cargo deny --locked check licenses bans sources
