@@ -34,6 +34,7 @@ mod completions;
 mod config;
 mod doctor;
 mod format;
+mod help;
 mod init;
 mod inspect;
 mod keygen;
@@ -56,16 +57,18 @@ use std::io;
 use std::process::ExitCode;
 use std::sync::LazyLock;
 
-use clap::{CommandFactory, Parser, Subcommand};
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 
 static VERSION: LazyLock<String> = LazyLock::new(|| {
     let (wire, disk) = (kestrel_protocol::WIRE_VERSION, kestrel_store::FORMAT);
     format!("{} (wire format {wire}, disk format {disk})", env!("CARGO_PKG_VERSION"))
 });
 
+const HELP_WIDTH: usize = 100;
+
 /// Coded block broadcast over relay trees.
 #[derive(Parser)]
-#[command(name = "kestrel", version = &**VERSION, max_term_width = 100)]
+#[command(name = "kestrel", version = &**VERSION, max_term_width = HELP_WIDTH)]
 struct Cli {
     #[command(subcommand)]
     command: Command,
@@ -98,7 +101,9 @@ enum Command {
 type Outcome = anyhow::Result<ExitCode>;
 
 fn main() -> ExitCode {
-    let outcome = match Cli::parse().command {
+    let matches = help::grouped(Cli::command()).get_matches();
+    let cli = Cli::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
+    let outcome = match cli.command {
         Command::Plan(args) => plan::run(args),
         Command::Init(args) => init::run(args),
         Command::Keygen(args) => keygen::run(args),

@@ -16,7 +16,7 @@ def main(folder):
     net.file.write_text(f"leaders = {[key.hex() for key in net.keys]}\n" + net.file.read_text())
     odd, *sound = net.nodes
     if "--settings" in sys.argv:
-        net.own_validator_file(odd, "fanout = 200", "fanout = 100")
+        net.own_validator_file(odd, "slot_ms", "protocol.fanout = 100\nslot_ms")
     else:
         odd.env = slow_clock(folder, -10)
     for node in net.start():

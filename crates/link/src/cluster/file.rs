@@ -51,6 +51,7 @@ pub struct ValidatorFile {
     pub leaders: Vec<PublicKey>,
     /// The protocol's settings, such as the fanout and the coding rule.
     #[serde(default, deserialize_with = "Settings::deserialize_table")]
+    #[serde(skip_serializing_if = "is_default")]
     pub protocol: Settings,
     /// The first validator set.
     #[serde(rename = "validator", deserialize_with = "written::validators")]
@@ -95,6 +96,10 @@ impl ValidatorFile {
     fn default_max_block_bytes() -> usize {
         8_000_000
     }
+}
+
+fn is_default(settings: &Settings) -> bool {
+    *settings == Settings::default()
 }
 
 fn is_one(number: &u64) -> bool {
