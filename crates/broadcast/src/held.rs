@@ -10,7 +10,7 @@ pub struct Held {
     blocks: BTreeMap<Slot, Vec<BlockInfo>>,
     /// No block of a lower place of the lane matters any more.
     floors: PerLane<Slot>,
-    /// For the plane's view: a place of each lane that is beyond every block that has been held, and not below the floor.
+    /// For the plane's view: a place of each lane that is beyond every block that has been held and is not in memory, and not below the floor.
     pub(crate) fresh_from: Arc<PerLane<Slot>>,
 }
 
@@ -21,9 +21,16 @@ impl Held {
     }
 
     pub(crate) fn insert(&mut self, info: BlockInfo) {
-        self.raise_fresh(info.block.slot, info.block.slot.next());
         if !self.has(info.block) {
             self.blocks.entry(info.block.slot).or_default().push(info);
+        }
+    }
+
+    /// Notes that memory has no set of `slot`. Until then a shard may let in its sets although a block of it is held, so
+    /// blocks that overtake each other do not send the first shreds of the earlier ones to the core.
+    pub(crate) fn note_out_of_memory(&mut self, slot: Slot) {
+        if !self.in_slot(slot).is_empty() {
+            self.raise_fresh(slot, slot.next());
         }
     }
 
@@ -67,6 +74,11 @@ impl Held {
     /// Whether a block of `slot` is held that `signer` has signed.
     pub(crate) fn has_one_by(&self, slot: Slot, signer: PublicKey) -> bool {
         self.in_slot(slot).iter().any(|it| it.signer == signer)
+    }
+
+    /// The same, or the slot is settled.
+    pub(crate) fn may_have_one_by(&self, slot: Slot, signer: PublicKey) -> bool {
+        self.is_forgotten(slot) || self.has_one_by(slot, signer)
     }
 
     /// Whether the layer above may hold a block of `slot`.

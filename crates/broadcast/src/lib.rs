@@ -42,10 +42,10 @@ pub mod serve;
 pub mod standalone;
 pub mod stripes;
 
-pub use broadcast::Broadcast;
+pub use broadcast::{Broadcast, Stepping};
 pub use in_order::InOrder;
 pub use ingest::assembly::Regather;
-pub use kestrel_plane::tree;
+pub use kestrel_plane::{Delivery, Remote, Reports, tree};
 pub use output::{Output, Stray};
 pub use relay::forward::for_a_leaf;
 pub use standalone::Standalone;

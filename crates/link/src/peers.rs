@@ -35,7 +35,7 @@ const CHALLENGE_PERIOD: Duration = ms(150);
 /// A member may give its address up. So an answer confirms it only for this long after the challenge was sent.
 const CONFIRMATION_LIFETIME: Duration = ms(60_000);
 /// An address that is in use is challenged again from this long before its confirmation would lapse.
-const RENEWAL_LEAD: Duration = ms(30_000);
+pub(crate) const RENEWAL_LEAD: Duration = ms(30_000);
 /// Once the allowance is used up, all the members together challenge an address at most this often.
 const CLUSTER_CHALLENGE_SPACING: Duration = Duration::from_micros(500);
 /// A round trip is the least of this many samples, since queues only ever add to it.
@@ -239,6 +239,11 @@ impl Peers {
     /// Whether `peer` has lately shown that it is at its address, so that it may be sent any amount.
     pub(crate) fn is_confirmed(&self, now: Time, peer: ValidatorIndex) -> bool {
         now < self.addresses[peer.get()].confirmed_until
+    }
+
+    /// Until when each is, by validator index.
+    pub(crate) fn confirmed_until(&self) -> impl Iterator<Item = Time> {
+        self.addresses.iter().map(|it| it.confirmed_until)
     }
 
     /// Decides on a packet for `peer`.

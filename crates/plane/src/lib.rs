@@ -8,6 +8,7 @@
 //! | --- | --- |
 //! | `shard` | the state machine |
 //! | `seam`, `view` | what passes between it and the core |
+//! | `steering`, `remote` | which of several shards has a set, and a shard that runs apart from the core |
 //! | `router` | the one interface that says who is owed a shred |
 //! | `tree`, `relay` | who relays which shred to whom under a relay map, and sending it on |
 //! | `stripes` | both of those where there are no relay maps |
@@ -24,17 +25,20 @@ mod job;
 mod parked;
 mod partial_set;
 pub mod relay;
+mod remote;
 mod router;
 mod seam;
 mod sets;
 mod shard;
 mod slabs;
+pub mod steering;
 pub mod stripes;
 pub mod tree;
 mod unvetted;
 mod view;
 
 pub use job::{Done, Job};
+pub use remote::{Delivery, MOST_LATENESS, Remote, Reports};
 pub use router::Notice;
 pub use seam::{
     Arrivals, Core, Handover, Holding, Loan, Order, Progress, Pushed, Referral, Report, SetKey,

@@ -1,10 +1,13 @@
 //! Who is owed a shred, and who owes this node one. Nothing else in the plane knows whether that goes by relay maps or by stripes.
 
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
 use kestrel_link::cluster::Cluster;
 use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::env::Env;
 use kestrel_link::io::port::Port;
 use kestrel_link::time::Time;
+use kestrel_link::wire::class::Width;
 use kestrel_link::wire::packet::Route;
 use kestrel_link::wire::relay_map::RelayMapId;
 use kestrel_shred::{CodedSet, Slot, VerifiedShred};
@@ -29,8 +32,27 @@ pub enum Notice {
     EchoWanted(Slot),
 }
 
+/// Budgets of the whole node. All sets of a batch go to one shard, so a rate cannot be divided among the shards.
+#[derive(Default)]
+pub(crate) struct Shared<T>(Arc<Mutex<T>>);
+
+impl<T> Clone for Shared<T> {
+    fn clone(&self) -> Self {
+        Self(self.0.clone())
+    }
+}
+
+impl<T> Shared<T> {
+    pub(crate) fn lock(&self) -> MutexGuard<'_, T> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
 /// Sends shreds on, each at most once and within budgets.
 pub(crate) trait Router: Send {
+    /// A router for one of `width` shards, which shares this one's budgets.
+    fn sibling(&self, view: &View, width: Width) -> Box<dyn Router>;
+
     /// Goes by `view` from now on.
     fn follow(&mut self, view: &View);
 

@@ -37,6 +37,9 @@ pub trait Core {
 
     fn hear(&mut self, report: Report);
 
+    /// Whether it hears each report at once. It is then told of all progress in each turn, and before each packet.
+    fn is_inline(&self) -> bool;
+
     fn poll_order(&mut self) -> Option<Order>;
 
     /// Counts one costly step, and says whether that may be handed out as a [`Report::Job`].
@@ -94,6 +97,29 @@ impl Default for Arrivals {
     }
 }
 
+impl Arrivals {
+    /// Notes that a whole shred has come by `route`.
+    pub fn note_whole(&mut self, now: Time, route: Route) {
+        self.seen = self.seen.min(now);
+        if !route.is_repair() {
+            self.begun = self.begun.min(now);
+        }
+    }
+
+    /// Notes that a shred of `slot` has been of use.
+    pub fn note_use(&mut self, env: &Env, slot: Slot, route: Route) {
+        self.later_wave |= route.is_later_wave();
+        if route.is_repair() {
+            (self.repaired, self.touched) = (true, env.now);
+        } else {
+            // Shreds that nobody asked for keep a slot in memory only while it is live. Otherwise a
+            // trickle of them would keep it here for hours.
+            self.touched = env.now.min(env.schedule().live(slot).end).max(self.touched);
+            self.fed_by_tree = env.now;
+        }
+    }
+}
+
 /// What a shard holds of a set that is short of shreds.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Holding {
@@ -122,6 +148,7 @@ pub struct Pushed {
 }
 
 /// An authentic packet that changes hands.
+#[derive(Clone)]
 pub struct Handover {
     pub from: ValidatorIndex,
     pub packet: Packet,
@@ -138,6 +165,8 @@ pub enum Referral {
     /// It is an answer for which the last set of this slot has no use. It matters only if the core has asked for that
     /// slot's tail, since whoever gives that has the block.
     Tail(Slot),
+    /// It is a shred of another shard's set.
+    Stray,
     /// It is a message, evidence, an answer to a request, or a shred of an unknown set that only the core may let in.
     Other,
 }
@@ -157,9 +186,9 @@ pub struct Loan {
 pub enum Report {
     /// A member has sent a shred of an unknown set, whose signature is about to be checked. It may prove a conflict.
     Unknown(ValidatorIndex, Shred),
-    /// A set has entered memory with this shred.
+    /// The shard has let a set in by itself, with this shred.
     Seen(Route, VerifiedShred),
-    /// It comes once in a [turn](crate::Turn) for each set that has changed, and before any report that needs it.
+    /// It comes for each set that has changed, in each [turn](crate::Turn) or every few milliseconds, and before any report that needs it.
     Progress(Progress),
     /// A set has passed its check.
     Rebuilt {
@@ -187,7 +216,19 @@ pub enum Report {
     Lent(Loan, Option<Vec<Shred>>),
 }
 
+impl Report {
+    /// The peer whose packet it passes on or answers, if it does.
+    pub fn peer(&self) -> Option<ValidatorIndex> {
+        match self {
+            Self::Referred(_, Handover { from, .. }) | Self::Received { from, .. } => Some(*from),
+            Self::Lent(loan, _) => Some(loan.asker),
+            _ => None,
+        }
+    }
+}
+
 /// What the core tells a shard.
+#[derive(Clone)]
 pub enum Order {
     View(View),
     /// The view now has this relay map.
@@ -206,6 +247,8 @@ pub enum Order {
         /// Whether it is to take only answers to requests.
         only_asked: bool,
     },
+    /// Drop a set that was let in by a view which was out of date.
+    Refuse(SetKey),
     /// Drop the shreds of the slot's sets that are short.
     Empty(Slot),
     /// Drop the slot's sets altogether.

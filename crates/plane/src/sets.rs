@@ -63,24 +63,10 @@ impl Gathering {
         }
         let outcome = self.advance(add);
         if outcome.is_useful() {
-            self.note_use(env, route);
+            self.arrivals.note_use(env, self.header.slot, route);
             changed.note(self);
         }
         outcome
-    }
-
-    fn note_use(&mut self, env: &Env, route: Route) {
-        let arrivals = &mut self.arrivals;
-        arrivals.later_wave |= route.is_later_wave();
-        if route.is_repair() {
-            (arrivals.repaired, arrivals.touched) = (true, env.now);
-        } else {
-            // Shreds that nobody asked for keep a slot in memory only while it is live. Otherwise a
-            // trickle of them would keep it here for hours.
-            let live_until = env.schedule().live(self.header.slot).end;
-            arrivals.touched = env.now.min(live_until).max(arrivals.touched);
-            arrivals.fed_by_tree = env.now;
-        }
     }
 
     /// Takes a `step` with the set's [`PartialSet`], and moves on to the next stage if it can.
@@ -110,7 +96,7 @@ impl Gathering {
     }
 }
 
-/// The sets whose progress the core has yet to hear. Each turn ends with none.
+/// The sets whose progress the core has yet to hear.
 #[derive(Default)]
 struct Changed(Vec<SetKey>);
 
@@ -198,6 +184,10 @@ impl Sets {
         }
     }
 
+    pub(crate) fn has_progress(&self) -> bool {
+        !self.changed.0.is_empty()
+    }
+
     /// Lets a set in, and returns whether it is new.
     pub(crate) fn enter(&mut self, header: VerifiedHeader) -> bool {
         self.slots.entry(header.slot).or_default().entry(header).1
@@ -222,6 +212,16 @@ impl Sets {
         for set in sets.flatten().filter(|set| set.partial().is_some()) {
             set.stage = Stage::Partial(PartialSet::default());
             self.changed.note(set);
+        }
+    }
+
+    pub(crate) fn remove(&mut self, SetKey { slot, number, id }: SetKey) {
+        let Some(sets) = self.slots.get_mut(&slot) else { return };
+        if let Some(versions) = sets.places.get_mut(usize::from(number)) {
+            versions.retain(|set| set.header.id() != id);
+        }
+        if sets.places.iter().all(Vec::is_empty) {
+            self.forget(slot);
         }
     }
 
@@ -310,10 +310,7 @@ impl Sets {
         let (key, index) = (SetKey::of(shred.signed_header()), shred.index());
         let Some(sets) = self.slots.get_mut(&key.slot) else { return InsertOutcome::Spare };
         let Some(set) = sets.get_mut(key.number, key.id) else { return InsertOutcome::Spare };
-        set.arrivals.seen = set.arrivals.seen.min(env.now);
-        if !route.is_repair() {
-            set.arrivals.begun = set.arrivals.begun.min(env.now);
-        }
+        set.arrivals.note_whole(env.now, route);
         self.changed.note(set);
         let outcome = set.insert(env, &mut self.changed, (route, index), |partial, header| {
             partial.insert_verified(env, out, header, shred)

@@ -16,7 +16,7 @@ pub struct View {
     pub seats: Seats,
     /// The members whose bare shreds are refused, since they have garbled some.
     pub banned: Arc<FxHashSet<ValidatorIndex>>,
-    /// For each lane, a place from which on the node holds no block and has settled nothing. Only the core may let in the
+    /// For each lane, a place from which on the node has settled nothing, and holds no block that has left memory. Only the core may let in the
     /// first set of an earlier one.
     pub fresh_from: Arc<PerLane<Slot>>,
 }

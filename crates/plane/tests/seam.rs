@@ -36,6 +36,10 @@ impl Core for Queues {
         self.reports.push(report);
     }
 
+    fn is_inline(&self) -> bool {
+        true
+    }
+
     fn poll_order(&mut self) -> Option<Order> {
         self.orders.pop_front()
     }
@@ -136,8 +140,7 @@ fn a_second_version_enters_only_when_the_core_lets_it() {
 
     rig.core.orders.push_back(Order::Take(came, Route::LATER_WAVE, second.shred(0)));
     let reports = rig.send(&second, 1..5);
-    assert!(matches!(reports[0], Report::Seen(..)));
-    assert_eq!(held(&reports[1..]), 5);
+    assert_eq!(held(&reports), 5);
     assert_eq!(held(&rig.send(&first, 10..11)), 11);
 }
 

@@ -3,6 +3,7 @@
 //!
 //! | module | what it follows |
 //! | --- | --- |
+//! | [`shards`], [`stepped`] | datagrams and orders, to the shards that have their sets |
 //! | [`on_report`] | a set, from the shard's first report of it to a whole block |
 //! | [`on_packet`] | a packet that the shard cannot settle |
 //! | [`on_message`] | a message among those |
@@ -22,6 +23,8 @@ mod on_packet;
 mod on_publish;
 mod on_report;
 mod on_schedule;
+mod shards;
+mod stepped;
 mod timers;
 mod view;
 
@@ -34,6 +37,7 @@ use kestrel_link::{Change, Link};
 use kestrel_plane::{Order, SetKey, Shard, View};
 use kestrel_shred::{BlockInfo, BlockRef, SetId, Slot};
 
+pub use self::stepped::Stepping;
 use crate::booking::booker::Booker;
 use crate::booking::keeper::Keeper;
 use crate::evidence::Evidence;
@@ -68,12 +72,12 @@ pub struct Broadcast {
     booker: Booker,
     keeper: Keeper,
     relay_maps: RelayMaps,
-    /// It has the shreds. It is away during its own turns, so that the core can answer it only with orders.
+    /// The inline shard. It is away during its own turns, so that the core can answer it only with orders.
     shard: Option<Box<Shard>>,
-    /// The latest view that it was given.
+    /// The latest view that the shards were given.
     view: View,
-    /// Its next turn drains this, and one follows each batch of orders.
-    orders: VecDeque<Order>,
+    apart: Option<Box<shards::Apart>>,
+    stepped: Option<Box<stepped::Stepped>>,
     feedback: Feedback,
     partners: Partners,
     evidence: Evidence,
@@ -93,7 +97,7 @@ impl Broadcast {
     pub fn new(link: &Link, compute: Arc<dyn TreeCompute>) -> Self {
         let mut relay_maps = RelayMaps::new(compute);
         let (ingest, held) = (Ingest::default(), Held::new(link.env.lanes()));
-        let view = on_report::make_view(&mut relay_maps, &ingest, &held);
+        let view = shards::make_view(&mut relay_maps, &ingest, &held);
         Self {
             ingest,
             fetcher: Fetcher::default(),
@@ -104,7 +108,8 @@ impl Broadcast {
             keeper: Keeper::new(&link.env),
             shard: Some(Box::new(Shard::new(&link.env.cluster, view.clone()))),
             view,
-            orders: VecDeque::new(),
+            apart: None,
+            stepped: None,
             relay_maps,
             feedback: Feedback::default(),
             partners: Partners::default(),
@@ -147,6 +152,9 @@ impl Broadcast {
         }
         self.leader.note_block(&link.env, info.block.slot, info.len as usize);
         self.held.insert(info);
+        if self.ingest.assembly.sets(info.block.slot).next().is_none() {
+            self.held.note_out_of_memory(info.block.slot);
+        }
     }
 
     /// Says that the layer above no longer holds `block`.
@@ -199,7 +207,7 @@ impl Broadcast {
                 self.evidence.early.forget_peer(peer);
                 self.fetcher.forget_peer(peer);
                 self.server.forget_peer(peer);
-                self.orders.push_back(Order::ForgetPeer(peer));
+                self.order(Order::ForgetPeer(peer));
                 self.give_orders(link);
             }
             self.outputs.push_back(Output::Link(change));

@@ -61,7 +61,7 @@ impl Broadcast {
             Message::RelayMap(part) => {
                 let is_known = Order::MapKnown(part.slot, part.id);
                 if self.relay_maps.learn(env, out, &mut link.signatures, from, part)? {
-                    self.orders.push_back(is_known);
+                    self.order(is_known);
                 }
             }
             Message::Book(nonce, book) => {
@@ -96,7 +96,7 @@ impl Broadcast {
             && matches!(known.stage, Stage::Partial(_))
         {
             let set = SetKey::of(&known.header);
-            self.orders.push_back(Order::Lend(Loan { asker: from, nonce, set, held, count }));
+            self.order(Order::Lend(Loan { asker: from, nonce, set, held, count }));
             return Ok(Accepted::PassedUp);
         }
         self.serve(link, from, (nonce, request), None)

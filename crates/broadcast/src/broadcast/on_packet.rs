@@ -45,6 +45,7 @@ impl Broadcast {
             Referral::Guest => {
                 return self.outputs.push_back(Output::FromGuest(came.from, came.packet));
             }
+            Referral::Stray => return self.order(Order::Handle(came)),
             Referral::Unopened => self.handle_or_keep(link, came),
             Referral::Tail(slot) if !self.fetcher.asks_for_tail(slot) => {
                 Err(DropReason::ShredSpare)
@@ -133,7 +134,7 @@ impl Broadcast {
 
     fn handle_kept(&mut self, link: &mut Link, packets: Vec<Kept>) {
         for (from, packet) in packets {
-            self.orders.push_back(Order::Handle(Handover { from, packet, is_counted: false }));
+            self.order(Order::Handle(Handover { from, packet, is_counted: false }));
         }
         self.give_orders(link);
     }
@@ -152,7 +153,7 @@ impl Broadcast {
             }
             Body::Bare(..) => Order::Handle(came),
         };
-        self.orders.push_back(order);
+        self.order(order);
         Ok(Accepted::PassedUp)
     }
 
@@ -174,7 +175,7 @@ impl Broadcast {
             if !matches!(admitted, Ok(_) | Err(DropReason::BadSignature)) {
                 self.pass_up_untaken(&link.env, from, shred);
             }
-            return admitted;
+            return admitted.inspect(|verified| self.enter_set(link, route, verified));
         };
         let is_tail = route == Route::Repair && !self.fetcher.is_fetching(header);
         if !is_tail {
@@ -208,8 +209,7 @@ impl Broadcast {
         let standing = Standing {
             is_within_rule: trust.is_within_rule(&link.env, header),
             is_expected,
-            is_slot_stored: self.held.is_forgotten(slot)
-                || self.held.has_one_by(slot, header.signer),
+            is_slot_stored: self.held.may_have_one_by(slot, header.signer),
             has_rival,
         };
         self.ingest.check_new_set(&link.env, header, standing)?;

@@ -1,91 +1,22 @@
-//! Running the shard on the core's thread, and what the core does with its reports.
+//! What the core does with the reports of its shards.
 
 use std::sync::Arc;
 
 use kestrel_link::Link;
 use kestrel_link::cluster::epoch::ValidatorIndex;
-use kestrel_link::io::env::Env;
-use kestrel_link::io::port::Port;
-use kestrel_link::time::Time;
 use kestrel_link::wire::message::{Message, Request};
-use kestrel_link::wire::packet::{Packet, Route};
-use kestrel_plane::{Core, Order, Report, Shard, Turn, View, is_fed};
+use kestrel_link::wire::packet::Route;
+use kestrel_plane::{Order, Report, SetKey, is_fed};
 use kestrel_shred::{CodedSet, Shred, SignedHeader, VerifiedShred};
 
 use crate::broadcast::Broadcast;
-use crate::held::Held;
-use crate::ingest::Ingest;
+use crate::fetch::Trust;
+use crate::ingest::Standing;
 use crate::jobs::Work;
 use crate::output::Output;
-use crate::relay::maps::RelayMaps;
-
-/// The core, while its shard has a turn.
-struct Inline<'a>(&'a mut Broadcast, &'a mut Link);
-
-impl Core for Inline<'_> {
-    fn env(&self) -> &Env {
-        &self.1.env
-    }
-
-    fn port(&mut self) -> (&Env, &mut dyn Port) {
-        (&self.1.env, &mut self.1.out)
-    }
-
-    fn hear(&mut self, report: Report) {
-        self.0.handle_report(self.1, report);
-    }
-
-    fn poll_order(&mut self) -> Option<Order> {
-        let Broadcast { view, relay_maps, ingest, held, orders, .. } = &mut *self.0;
-        let is_current = !relay_maps.has_changed()
-            && Arc::ptr_eq(&view.banned, &ingest.bans.banned)
-            && Arc::ptr_eq(&view.fresh_from, &held.fresh_from);
-        if !is_current {
-            *view = make_view(relay_maps, ingest, held);
-            return Some(Order::View(view.clone()));
-        }
-        ingest.assembly.poll_order().or_else(|| orders.pop_front())
-    }
-
-    fn takes_job(&mut self, now: Time) -> bool {
-        self.0.jobs.hands_out(now)
-    }
-}
-
-pub(super) fn make_view(relay_maps: &mut RelayMaps, ingest: &Ingest, held: &Held) -> View {
-    let (maps, seats) = relay_maps.routes();
-    View { maps, seats, banned: ingest.bans.banned.clone(), fresh_from: held.fresh_from.clone() }
-}
 
 impl Broadcast {
-    /// Takes datagrams from the network. The more at once, the less each costs.
-    pub fn receive_datagrams(&mut self, link: &mut Link, datagrams: &[&[u8]]) {
-        self.run_shard(link, |shard| shard.receive_datagrams(datagrams));
-        self.send_runs(link);
-    }
-
-    /// Takes one packet that has already been parsed. It goes the same way as its datagram would.
-    pub fn receive(&mut self, link: &mut Link, packet: Packet) {
-        self.run_shard(link, |shard| shard.receive(packet));
-    }
-
-    /// Gives the shard a turn, after which the table of sets is up to date.
-    pub(super) fn run_shard(&mut self, link: &mut Link, work: impl FnOnce(&mut Turn)) {
-        let mut shard = self.shard.take().expect("the core answers a report only with orders");
-        shard.run(&mut Inline(self, link), work);
-        self.shard = Some(shard);
-    }
-
-    /// Has the shard carry out the orders that wait for it.
-    pub(super) fn give_orders(&mut self, link: &mut Link) {
-        self.run_shard(link, |_| {});
-    }
-
-    pub(super) fn shard(&self) -> &Shard {
-        self.shard.as_ref().expect("the core answers a report only with orders")
-    }
-
-    fn handle_report(&mut self, link: &mut Link, report: Report) {
+    pub(super) fn handle_report(&mut self, link: &mut Link, report: Report) {
         let (env, out) = (&link.env, &mut link.out);
         match report {
             Report::Unknown(from, shred) => _ = self.look_for_conflict(link, from, &shred.into()),
@@ -113,10 +44,34 @@ impl Broadcast {
         }
     }
 
+    /// The shard's view may have been out of date, and the core or another shard may have let in sets of the slot meanwhile.
+    /// A set that conflicts with those stays. It has made its proof, and each number still has only one version unasked.
     fn handle_seen(&mut self, link: &mut Link, route: Route, shred: &VerifiedShred) {
+        let (env, header) = (&link.env, shred.signed_header());
+        if self.ingest.assembly.header_of(shred).is_some() {
+            return;
+        }
+        let standing = Standing {
+            is_within_rule: Trust::Hearsay.is_within_rule(env, header),
+            is_expected: false,
+            is_slot_stored: self.held.may_have_one_by(header.slot, header.signer),
+            has_rival: Ok(false),
+        };
+        if Trust::Hearsay.admits(env, header)
+            && self.ingest.check_new_set(env, header, standing).is_ok()
+            && self.ingest.ration_gaps(env, header.slot).is_ok()
+        {
+            self.enter_set(link, route, shred);
+        } else {
+            self.order(Order::Refuse(SetKey::of(header)));
+        }
+    }
+
+    /// Adds to the table a set that has been let in with `shred`.
+    pub(super) fn enter_set(&mut self, link: &mut Link, route: Route, shred: &VerifiedShred) {
         let (header, slot) = (shred.signed_header(), shred.signed_header().slot);
         self.tell_set_seen(shred);
-        self.ingest.assembly.note_seen(shred);
+        self.ingest.assembly.note_seen(&link.env, route, shred);
         link.env.expect_blocks();
         if route.is_repair() {
             return;
@@ -149,7 +104,7 @@ impl Broadcast {
     ) {
         if !garblers.is_empty() {
             self.ingest.bans.ban(link.env.now, &garblers);
-            self.orders.push_back(Order::Purge(garblers));
+            self.order(Order::Purge(garblers));
         }
         if !self.ingest.assembly.note_rebuilt(coded.header()) {
             return;

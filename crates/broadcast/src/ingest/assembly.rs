@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use kestrel_link::io::env::Env;
 use kestrel_link::time::{Time, ms};
-use kestrel_link::wire::packet::MAX_DATAGRAM_BYTES;
+use kestrel_link::wire::packet::{MAX_DATAGRAM_BYTES, Route};
 use kestrel_plane::{Arrivals, Holding, Order, Progress, SetKey};
 use kestrel_shred::{
     BlockInfo, BlockRef, CodedSet, Header, PAYLOAD_BYTES, PublicKey, SetId, Shred, SignedHeader,
@@ -211,7 +211,7 @@ pub struct Assembly {
     slots: BTreeMap<Slot, SlotState>,
     /// How many times a set has become whole.
     completions: u64,
-    /// The plane's next turn drains this, and each sweep has one.
+    /// These and all other orders of the core. The inline shard's next turn drains them, and each sweep has one.
     orders: VecDeque<Order>,
 }
 
@@ -324,14 +324,26 @@ impl Assembly {
         self.slots.iter().filter(move |(_, it)| now < it.fed_by_tree + time).map(|(&slot, _)| slot)
     }
 
+    pub(crate) fn order(&mut self, order: Order) {
+        self.orders.push_back(order);
+    }
+
+    pub(crate) fn has_orders(&self) -> bool {
+        !self.orders.is_empty()
+    }
+
     /// The next thing for the plane.
     pub(crate) fn poll_order(&mut self) -> Option<Order> {
         self.orders.pop_front()
     }
 
-    /// Adds a set that the plane has let in.
-    pub(crate) fn note_seen(&mut self, shred: &VerifiedShred) {
-        self.slots.entry(shred.signed_header().slot).or_default().entry(shred);
+    /// Adds a set that has just been let in. Its shard may take a moment to report how that came about.
+    pub(crate) fn note_seen(&mut self, env: &Env, route: Route, shred: &VerifiedShred) {
+        let (set, mut arrivals) = (SetKey::of(shred.signed_header()), Arrivals::default());
+        arrivals.note_whole(env.now, route);
+        arrivals.note_use(env, set.slot, route);
+        self.slots.entry(set.slot).or_default().entry(shred);
+        self.note_progress(Progress { set, arrivals, holding: Some(Holding::default()) });
     }
 
     pub(crate) fn note_progress(&mut self, Progress { set, arrivals, holding }: Progress) {
@@ -348,7 +360,7 @@ impl Assembly {
         state.fed_by_tree = state.fed_by_tree.max(arrivals.fed_by_tree);
     }
 
-    /// Notes that the plane has rebuilt a set. Returns whether the set is still in the table.
+    /// Notes that the plane has rebuilt a set. Returns whether the table still has the set, and did not have it whole.
     pub(crate) fn note_rebuilt(&mut self, header: &SignedHeader) -> bool {
         self.completions += 1;
         self.close(header, Stage::Whole(self.completions)).is_some()
@@ -361,7 +373,8 @@ impl Assembly {
 
     fn close(&mut self, header: &SignedHeader, stage: Stage) -> Option<()> {
         let state = self.slots.get_mut(&header.slot)?;
-        state.get_mut(header.number, header.id())?.stage = stage;
+        // A report that has crossed an order to forget or reopen the set may be followed by a second.
+        state.get_mut(header.number, header.id()).filter(|set| !set.is_whole())?.stage = stage;
         state.note_whole();
         Some(())
     }
@@ -369,7 +382,7 @@ impl Assembly {
     /// Takes in a set that this node made as leader.
     pub(crate) fn adopt(&mut self, now: Time, coded: &CodedSet) {
         let witness = coded.shred(0);
-        self.note_seen(&witness);
+        self.slots.entry(coded.header().slot).or_default().entry(&witness);
         self.note_rebuilt(coded.header());
         self.note_sent(now, coded.header().slot);
         self.orders.push_back(Order::Adopt(witness.header()));

@@ -18,6 +18,7 @@ use kestrel_link::cluster::{BadCluster, Cluster};
 use kestrel_link::io::outcome::DropReason;
 use kestrel_link::time::{Time, WallOffset};
 use kestrel_link::votes::VoteError;
+use kestrel_link::wire::class::Width;
 use kestrel_link::wire::greeting::{Greeting, GreetingStep};
 use kestrel_link::wire::message::{Message, Request};
 use kestrel_link::wire::nonce::Nonce;
@@ -43,6 +44,7 @@ use crate::leader::errors::{PublishError, SignerFault};
 use crate::output::Output;
 use crate::serve::Reply;
 use crate::tree::compute::TreeCompute;
+use crate::{Delivery, Remote, Reports, Stepping};
 
 /// The most blocks that are fetched at once.
 const MAX_FETCHES: usize = 1024;
@@ -134,6 +136,27 @@ impl Standalone {
             GreetingStep::Move => link.receive_move(&greeting),
             _ => link.out.count_outcome(Err(DropReason::GuestRefused)),
         });
+    }
+
+    /// See [`Broadcast::split`].
+    pub fn split(&mut self, width: Width, send_themselves: bool) -> Vec<Remote> {
+        self.broadcast.split(&mut self.link, width, send_themselves)
+    }
+
+    /// See [`Broadcast::split_in_place`].
+    pub fn split_in_place(&mut self, how: Stepping) {
+        self.broadcast.split_in_place(&mut self.link, how);
+    }
+
+    /// See [`Broadcast::take_deliveries`].
+    pub fn take_deliveries(&mut self, deliver: impl FnMut(usize, Vec<Delivery>)) {
+        self.broadcast.take_deliveries(&mut self.link, deliver);
+        self.take_outputs();
+    }
+
+    /// See [`Broadcast::hear`].
+    pub fn hear(&mut self, now: Time, reports: Reports) {
+        self.at(now, |broadcast, link| broadcast.hear(link, reports));
     }
 
     /// Says what the driver has for running jobs. It must then drain [`Self::poll_job`] after each input.

@@ -34,6 +34,7 @@ mod repair;
 mod runs;
 mod scene;
 mod second_maps;
+mod shards;
 mod short_of_processors;
 mod signing;
 mod slots_in_a_row;

@@ -10,9 +10,10 @@ mod rig;
 mod stripes;
 mod waves;
 
+use std::time::Duration;
+
 use arbitrary::Arbitrary;
-use kestrel_protocol::Counters;
-use kestrel_protocol::EpochSpec;
+use kestrel_protocol::{Counters, EpochSpec, Stepping, Width};
 
 use self::peers::{PeerAction, Peers};
 use self::rig::Rig;
@@ -74,15 +75,25 @@ enum StripedStep {
     Peer(u8, StripeAction),
 }
 
-/// Plays the steps that `input` encodes, where every block is relayed and where blocks may go in one hop.
+/// Plays the steps that `input` encodes, where every block is relayed, where blocks may go in one hop, and with several shards.
 pub fn protocol(input: &[u8]) {
     protocol_counters(Path::Trees, input);
     protocol_counters(Path::OneHop, input);
+    play_steps(Rig::new(Path::Trees, several_shards()), input);
 }
 
 /// Plays `input` as [`protocol`] does, on one path. The counters of the node's last process show what it reached.
 pub fn protocol_counters(path: Path, input: &[u8]) -> Counters {
-    let (mut rig, mut peers) = (Rig::new(path), Peers::default());
+    play_steps(Rig::new(path, None), input)
+}
+
+/// Orders and reports are under way across any steps that take no time.
+fn several_shards() -> Option<Stepping> {
+    Width::new(4).map(|width| Stepping { width, delay: Duration::from_millis(2), astray: 0.1 })
+}
+
+fn play_steps(mut rig: Rig, input: &[u8]) -> Counters {
+    let mut peers = Peers::default();
     for step in script::<Step>(input, 100) {
         play(step, &mut rig, &mut peers);
         rig.drain();
@@ -94,11 +105,16 @@ pub fn protocol_counters(path: Path, input: &[u8]) -> Counters {
 pub fn stripes(input: &[u8]) {
     stripes_counters(Path::Stripes, input);
     stripes_counters(Path::Lanes, input);
+    play_striped_steps(Rig::new(Path::Lanes, several_shards()), input);
 }
 
 /// Like [`protocol_counters`], for [`stripes()`].
 pub fn stripes_counters(path: Path, input: &[u8]) -> Counters {
-    let (mut rig, mut peers) = (Rig::new(path), Peers::default());
+    play_striped_steps(Rig::new(path, None), input)
+}
+
+fn play_striped_steps(mut rig: Rig, input: &[u8]) -> Counters {
+    let mut peers = Peers::default();
     for step in script::<StripedStep>(input, 100) {
         match step {
             StripedStep::Common(step) => play(step, &mut rig, &mut peers),

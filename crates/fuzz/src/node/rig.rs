@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 use std::sync::{Arc, LazyLock};
 
 use kestrel_protocol::{
-    Action, Body, Cluster, Compute, Identity, Message, NodeKeys, PairKey, Protocol, Query, Time,
-    TreeCompute, Uncached, ValidatorIndex, Write, WriteFailed,
+    Action, Body, Cluster, Compute, Identity, Message, NodeKeys, PairKey, Protocol, Query,
+    Stepping, Time, TreeCompute, Uncached, ValidatorIndex, Write, WriteFailed,
 };
 use kestrel_shred::{BlockRef, SignRequest};
 use kestrel_store::Store;
@@ -43,6 +43,7 @@ pub struct Rig {
     pub folder: Folder,
     pub slow_disk: bool,
     pub heard: Vec<(ValidatorIndex, Message)>,
+    shards: Option<Stepping>,
     store: Store,
     writes: VecDeque<Write>,
     queries: Vec<Query>,
@@ -50,11 +51,11 @@ pub struct Rig {
 }
 
 impl Rig {
-    pub fn new(path: Path) -> Self {
-        Self::boot(CLUSTER.clock().genesis - ms(1), Folder::default(), Judge::new(path))
+    pub fn new(path: Path, shards: Option<Stepping>) -> Self {
+        Self::boot(CLUSTER.clock().genesis - ms(1), Folder::default(), Judge::new(path), shards)
     }
 
-    fn boot(now: Time, folder: Folder, mut judge: Judge) -> Self {
+    fn boot(now: Time, folder: Folder, mut judge: Judge, shards: Option<Stepping>) -> Self {
         let (store, recovered) = folder.open_store().unwrap();
         judge.started(&recovered);
         let identity = Identity::with_one_key(KEYS[0].clone(), 0);
@@ -67,6 +68,7 @@ impl Rig {
         );
         let (heard, writes, queries, sign_requests) = Default::default();
         let mut node = node.unwrap();
+        shards.into_iter().for_each(|how| node.split_in_place(how));
         // This floor rules nothing out, so the disk's record alone must keep a slot from being signed twice.
         node.allow_signing_from(kestrel_shred::Slot(0));
         node.set_last_cut(now, &node.cut()).unwrap();
@@ -77,6 +79,7 @@ impl Rig {
             folder,
             slow_disk: false,
             heard,
+            shards,
             store,
             writes,
             queries,
@@ -90,7 +93,8 @@ impl Rig {
             self.folder = Folder::default();
             self.judge.lost_disk();
         }
-        *self = Self::boot(self.now, self.folder.clone(), std::mem::take(&mut self.judge));
+        *self =
+            Self::boot(self.now, self.folder.clone(), std::mem::take(&mut self.judge), self.shards);
     }
 
     pub fn deliver(&mut self, from: ValidatorIndex, body: Body) {

@@ -127,6 +127,11 @@ impl Authenticator {
         (self.prefix, self.keys) = (transport_key.into(), keys);
     }
 
+    /// Whether it has been cloned from `other`, and neither has changed a member's key since.
+    pub(crate) fn has_keys_of(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.keys, &other.keys)
+    }
+
     /// Forgets whether `peer` has been seen to hold its secret key.
     pub(crate) fn forget_peer(&mut self, peer: ValidatorIndex) {
         self.key_holders.lock().expect("no holder panics").retain(|_, known| {

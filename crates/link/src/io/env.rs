@@ -26,6 +26,7 @@ const FIRST_BLOCK_TIMEOUT: Duration = ms(5000);
 /// The cluster counts as idle if no block is seen for this long after the last one.
 const NEXT_BLOCK_TIMEOUT: Duration = ms(30_000);
 
+#[derive(Clone)]
 pub struct Env {
     /// The monotonic time of the input that is being handled.
     pub now: Time,

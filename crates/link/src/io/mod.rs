@@ -8,3 +8,4 @@ pub mod outputs;
 mod pacer;
 pub mod port;
 pub mod run;
+pub mod shard_port;

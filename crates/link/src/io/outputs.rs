@@ -278,8 +278,13 @@ impl Outputs {
     }
 
     fn charge(&mut self, env: &Env, datagrams: usize, total_len: usize) {
+        self.pacer.charge(env, total_len + datagrams * IP_UDP_BYTES);
+        self.note_sent(env, datagrams, total_len);
+    }
+
+    /// Measures and counts datagrams for which the pacer has been charged.
+    pub(super) fn note_sent(&mut self, env: &Env, datagrams: usize, total_len: usize) {
         let bytes = total_len + datagrams * IP_UDP_BYTES;
-        self.pacer.charge(env, bytes);
         self.gauge.traffic.sent += bytes as u64;
         if let Some(limit) = self.gauge.limit(env.now) {
             // A longer queue than this has dropped the rest.

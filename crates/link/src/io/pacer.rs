@@ -83,6 +83,12 @@ impl Pacer {
         _ = self.idle_at.0.fetch_update(Relaxed, Relaxed, later);
     }
 
+    /// Takes such a charge back.
+    pub(crate) fn refund(&self, env: &Env, bytes: usize) {
+        let cost = env.link_rate.time_for(bytes);
+        _ = self.idle_at.0.fetch_update(Relaxed, Relaxed, |idle_at| Some((Time(idle_at) - cost).0));
+    }
+
     /// When traffic of this priority may go on, unless it may now. A node that has been kept from running
     /// makes up for the time that its link stood idle.
     pub(crate) fn busy_until(&self, env: &Env, priority: Priority) -> Option<Time> {

@@ -19,6 +19,7 @@ use kestrel_link::io::counters::Counter;
 use kestrel_link::io::env::Env;
 use kestrel_link::io::port::Port;
 use kestrel_link::time::Time;
+use kestrel_link::wire::class::Width;
 use kestrel_link::wire::packet::Route;
 use kestrel_link::wire::relay_map::RelayMapId;
 use kestrel_link::wire::shred_bitmap::ShredBitmap;
@@ -29,8 +30,9 @@ use self::maps::Waves;
 use self::queue::{Inflow, Origin, RelayQueue, Wave};
 use self::recipients::RecipientBudgets;
 use self::run::{MAX_WAITING, Pause};
-use crate::router::{Notice, Position, Router, UnknownMap};
+use crate::router::{Notice, Position, Router, Shared, UnknownMap};
 use crate::tree::WaveTrees;
+use crate::tree::compute::TreeCompute;
 use crate::view::View;
 
 /// A node shows the first wave's map again whenever it has relayed this many more shreds under it. So the
@@ -148,13 +150,34 @@ impl SlotRelay {
     }
 }
 
-/// What has been relayed in the live slots, and what is waiting to be.
-pub(crate) struct TreeRouter {
-    maps: Waves,
-    slots: BTreeMap<Slot, SlotRelay>,
+#[derive(Default)]
+struct Budgets {
     /// At most one entry for each live slot, or two for each validator.
     inflows: BTreeMap<Account, Inflow>,
     recipients: RecipientBudgets,
+}
+
+/// One wave's way to the budgets. They are locked only for a moment at a time.
+struct Purse<'a> {
+    budgets: &'a Shared<Budgets>,
+    account: Account,
+    compute: &'a dyn TreeCompute,
+}
+
+impl Purse<'_> {
+    fn with_inflow<T>(&self, draw: impl FnOnce(&mut Inflow) -> T) -> T {
+        draw(self.budgets.lock().inflows.entry(self.account).or_default())
+    }
+}
+
+/// What has been relayed in the live slots, and what is waiting to be.
+pub(crate) struct TreeRouter {
+    maps: Waves,
+    compute: Arc<dyn TreeCompute>,
+    slots: BTreeMap<Slot, SlotRelay>,
+    budgets: Shared<Budgets>,
+    /// This shard's part of [`SHREDS_BETWEEN_COMPARISONS`].
+    between_comparisons: usize,
     pause: Pause,
     wake_at: Time,
 }
@@ -163,9 +186,10 @@ impl TreeRouter {
     pub(crate) fn new(view: &View) -> Self {
         Self {
             maps: Waves::new(view.maps.clone()),
+            compute: view.maps.compute.clone(),
             slots: BTreeMap::new(),
-            inflows: BTreeMap::new(),
-            recipients: RecipientBudgets::new(view.maps.compute.clone()),
+            budgets: Shared::default(),
+            between_comparisons: SHREDS_BETWEEN_COMPARISONS,
             pause: Pause::default(),
             wake_at: Time::NEVER,
         }
@@ -185,6 +209,11 @@ impl TreeRouter {
 }
 
 impl Router for TreeRouter {
+    fn sibling(&self, view: &View, width: Width) -> Box<dyn Router> {
+        let between_comparisons = SHREDS_BETWEEN_COMPARISONS / width.get();
+        Box::new(Self { budgets: self.budgets.clone(), between_comparisons, ..Self::new(view) })
+    }
+
     fn follow(&mut self, view: &View) {
         self.maps.known = view.maps.clone();
     }
@@ -219,8 +248,7 @@ impl Router for TreeRouter {
         if tree.has_duty(me) && !state.has_relayed(id, header.number, index) && is_from_parent() {
             let passed_on = state.pass_on(env, out, (id, trees), me, shred);
             self.note_queued(env, out);
-            if id == RelayMapId::FIRST_WAVE && passed_on.is_multiple_of(SHREDS_BETWEEN_COMPARISONS)
-            {
+            if id == RelayMapId::FIRST_WAVE && passed_on.is_multiple_of(self.between_comparisons) {
                 notice = Some(Notice::ShowMap(slot));
             }
         }
@@ -268,7 +296,7 @@ impl Router for TreeRouter {
             }
         }
         let is_time_to_compare =
-            wave.rebuilt / SHREDS_BETWEEN_COMPARISONS > before / SHREDS_BETWEEN_COMPARISONS;
+            wave.rebuilt / self.between_comparisons > before / self.between_comparisons;
         if wave.rebuilt > before {
             self.note_queued(env, out);
         }
@@ -307,22 +335,27 @@ impl Router for TreeRouter {
                 *queue = RelayQueue::default();
             } else if let Some(trees) = self.maps.trees(env, slot, id) {
                 let wave = Wave { slot, id, trees, me };
-                let inflow = self.inflows.entry(Account::of(env, wave)).or_default();
-                let budgets = (inflow, &mut self.recipients);
-                let due = queue.send_due(env, out, wave, budgets, &mut self.pause);
+                let (budgets, account) = (&self.budgets, Account::of(env, wave));
+                let purse = Purse { budgets, account, compute: &*self.compute };
+                let due = queue.send_due(env, out, wave, &purse, &mut self.pause);
                 self.wake_at = self.wake_at.min(due);
             }
         }
     }
 
     fn forget_peer(&mut self, peer: ValidatorIndex) {
-        self.inflows
+        self.budgets
+            .lock()
+            .inflows
             .retain(|it, _| !matches!(*it, Account::Leader { leader, .. } if leader == peer));
     }
 
     fn forget(&mut self, doomed: &dyn Fn(Slot) -> bool) {
         self.maps.forget(doomed);
         self.slots.retain(|&slot, _| !doomed(slot));
-        self.inflows.retain(|account, _| !matches!(*account, Account::Slot(slot) if doomed(slot)));
+        self.budgets
+            .lock()
+            .inflows
+            .retain(|account, _| !matches!(*account, Account::Slot(slot) if doomed(slot)));
     }
 }

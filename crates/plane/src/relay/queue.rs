@@ -20,8 +20,9 @@ use kestrel_link::wire::packet::MAX_DATAGRAM_BYTES;
 use kestrel_link::wire::relay_map::RelayMapId;
 use kestrel_shred::{BareShred, Slot, VerifiedShred};
 
+use super::Purse;
 use super::forward::children_owed;
-use super::recipients::{Claim, RecipientBudgets, allowed_rate};
+use super::recipients::{Claim, allowed_rate};
 use super::run::{Pause, Sending, Waiting, longest_run};
 use crate::tree::duty::ONE;
 use crate::tree::{WaveTrees, pace};
@@ -123,13 +124,13 @@ impl RelayQueue {
         env: &Env,
         out: &mut dyn Port,
         wave: Wave,
-        (inflow, recipients): (&mut Inflow, &mut RecipientBudgets),
+        purse: &Purse,
         pause: &mut Pause,
     ) -> Time {
         self.waiting.drop_stale(env.now, out);
         let priority = wave.priority(env);
         let claim = (wave.is_spare_traffic(env) && !self.is_empty()).then(|| {
-            let rate = || allowed_rate(env, &*recipients.compute, wave.slot, wave.me);
+            let rate = || allowed_rate(env, purse.compute, wave.slot, wave.me);
             wave.claim(env, *self.allowed_rate.get_or_insert_with(rate))
         });
         loop {
@@ -138,11 +139,13 @@ impl RelayQueue {
             {
                 if let Some(go_on) = out.link_busy_until(env, priority) {
                     return go_on;
-                } else if claim.is_none_or(|it| recipients.admit(env, it, child, run.wire_len())) {
+                } else if claim.is_none_or(|it| {
+                    purse.budgets.lock().recipients.admit(env, it, child, run.wire_len())
+                }) {
                     sending.send_next(env, out, pause);
                 } else if wave.id.is_later_wave() {
                     // One recipient must not hold up the others.
-                    inflow.charge(env, costs.map(|_| COST_OF_A_SKIPPED_PACKET));
+                    purse.with_inflow(|it| it.charge(env, costs.map(|_| COST_OF_A_SKIPPED_PACKET)));
                     sending.skip_next();
                 } else {
                     // A first wave may only be waiting for its slot to be opened here.
@@ -152,18 +155,22 @@ impl RelayQueue {
             if let Some((sending, _)) = self.sending.take() {
                 sending.finish(out);
             }
-            if let Err(go_on) = self.begin_next(env, wave, inflow) {
+            if let Err(go_on) = self.begin_next(env, wave, purse) {
                 return go_on;
             }
         }
     }
 
     /// Charges the oldest run to the slot's budget and begins it, or says when to try again.
-    fn begin_next(&mut self, env: &Env, wave: Wave, inflow: &mut Inflow) -> Result<(), Time> {
-        let costs = wave.inflow_costs(env, &self.waiting.oldest().ok_or(Time::NEVER)?.shreds[0]);
-        inflow.is_full_until(env, costs, wave.trees.sets_per_tree()).map_or(Ok(()), Err)?;
+    fn begin_next(&mut self, env: &Env, wave: Wave, purse: &Purse) -> Result<(), Time> {
+        let shreds = &self.waiting.oldest().ok_or(Time::NEVER)?.shreds;
+        let costs = wave.inflow_costs(env, &shreds[0]);
+        purse.with_inflow(|inflow| {
+            inflow.is_full_until(env, costs, wave.trees.sets_per_tree()).map_or(Ok(()), Err)?;
+            inflow.charge(env, costs.map(|it| it * shreds.len() as u32));
+            Ok::<_, Time>(())
+        })?;
         let mut group = self.waiting.take(|_| true).expect("there is an oldest");
-        inflow.charge(env, costs.map(|it| it * group.shreds.len() as u32));
         let manner = match group.key.0 {
             Origin::Parent => (wave.id, wave.id.is_later_wave()),
             Origin::RebuiltFromFirstWave => (wave.id, true),

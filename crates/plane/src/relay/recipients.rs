@@ -5,7 +5,6 @@
 //! ask them to. Leaders that want one recipient's budget at the same time divide it, so that none of them
 //! can use up another's part.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use kestrel_link::cluster::epoch::ValidatorIndex;
@@ -88,7 +87,8 @@ impl Budget {
     /// Divides the time that has passed among the leaders.
     fn drain(&mut self, now: Time) {
         let part = (now - self.drained_at) / self.total_weight(now).max(1);
-        self.drained_at = now;
+        // Another shard's time may be a little ahead.
+        self.drained_at = self.drained_at.max(now);
         self.backlogs.retain_mut(|backlog| {
             backlog.time = backlog.time.saturating_sub(part * backlog.weight(now));
             !backlog.time.is_zero()
@@ -96,17 +96,13 @@ impl Budget {
     }
 }
 
+#[derive(Default)]
 pub(super) struct RecipientBudgets {
-    pub(super) compute: Arc<dyn TreeCompute>,
     /// By validator index.
     budgets: Vec<Budget>,
 }
 
 impl RecipientBudgets {
-    pub(super) fn new(compute: Arc<dyn TreeCompute>) -> Self {
-        Self { compute, budgets: Vec::new() }
-    }
-
     /// Charges a datagram of `len` bytes to the budget of `to`, unless the claim's leader has had its part.
     pub(super) fn admit(
         &mut self,

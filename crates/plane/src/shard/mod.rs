@@ -19,6 +19,7 @@ use kestrel_link::io::outcome::{Accepted, DropReason};
 use kestrel_link::io::port::Port;
 use kestrel_link::signature_budget::SignatureBudget;
 use kestrel_link::time::Time;
+use kestrel_link::wire::class::Width;
 use kestrel_link::wire::packet::Route;
 use kestrel_shred::VerifiedShred;
 
@@ -27,6 +28,7 @@ use crate::parked::{Awaited, Parked, Waiting};
 use crate::router::{self, Notice, Router};
 use crate::seam::{Core, Handover, Loan, Order, Pushed, Report, SetKey};
 use crate::sets::Sets;
+use crate::steering::Portion;
 use crate::view::View;
 
 type Outcome = Result<Accepted, DropReason>;
@@ -39,6 +41,7 @@ enum Answer {
 
 /// Admits, checks, relays and rebuilds the shreds of some sets. All input goes through a [turn](Self::run).
 pub struct Shard {
+    portion: Portion,
     view: View,
     router: Box<dyn Router>,
     sets: Sets,
@@ -59,8 +62,26 @@ pub struct Shard {
 
 impl Shard {
     pub fn new(cluster: &Cluster, view: View) -> Self {
+        Self::with(Portion::All, router::for_cluster(cluster, &view), view)
+    }
+
+    /// Gives all future sets to `width` new shards. They share this one's budgets, which are those of the whole node.
+    pub fn split(&mut self, width: Width) -> Vec<Self> {
+        self.portion = Portion::None;
+        let nth = |nth| {
+            Self::with(
+                Portion::Nth(nth, width),
+                self.router.sibling(&self.view, width),
+                self.view.clone(),
+            )
+        };
+        (0..width.get()).map(nth).collect()
+    }
+
+    fn with(portion: Portion, router: Box<dyn Router>, view: View) -> Self {
         Self {
-            router: router::for_cluster(cluster, &view),
+            portion,
+            router,
             view,
             sets: Sets::default(),
             parked: Parked::default(),
@@ -75,14 +96,21 @@ impl Shard {
         }
     }
 
-    /// One turn: obeys the core's orders, does `work`, and tells the core all that has changed.
+    /// One turn: obeys the core's orders, does `work`, and tells an inline core all that has changed.
     pub fn run(&mut self, core: &mut dyn Core, work: impl FnOnce(&mut Turn)) {
         let mut turn = Turn { shard: self, core };
         turn.obey_orders();
         turn.catch_up();
         work(&mut turn);
         turn.catch_up();
-        turn.flush();
+        if turn.core.is_inline() {
+            turn.flush();
+        }
+    }
+
+    /// Whether [`Turn::flush`] has anything to report.
+    pub(crate) fn has_progress(&self) -> bool {
+        self.sets.has_progress() || self.pushed.bytes > 0
     }
 
     /// When [`Turn::send`] is next needed.
@@ -115,6 +143,7 @@ impl Shard {
             Order::ForgetWaves(slots) => self.router.forget(&|slot| slots.contains(&slot)),
             Order::Adopt(header) => self.sets.adopt(header),
             Order::Reopen { set, only_asked } => self.sets.reopen(set, only_asked),
+            Order::Refuse(set) => self.sets.remove(set),
             Order::Empty(slot) => self.sets.empty(slot),
             Order::Forget(slot) => self.sets.forget(slot),
             Order::Take(packet, route, shred) => {
@@ -175,6 +204,10 @@ impl Turn<'_> {
         }
     }
 
+    pub(crate) fn obey(&mut self, order: Order) {
+        self.shard.obey(order);
+    }
+
     fn obey_orders(&mut self) {
         while let Some(order) = self.core.poll_order() {
             self.shard.obey(order);
@@ -182,7 +215,7 @@ impl Turn<'_> {
     }
 
     /// Reports what has been gathered up: the progress of sets, and the pushes.
-    fn flush(&mut self) {
+    pub(crate) fn flush(&mut self) {
         while let Some(progress) = self.shard.sets.next_progress() {
             self.tell(Report::Progress(progress));
         }

@@ -7,6 +7,7 @@ use std::hint::black_box;
 use std::ops::ControlFlow;
 
 use kestrel_link::cluster::epoch::ValidatorIndex;
+use kestrel_link::io::counters::Counter;
 use kestrel_link::io::outcome::{Accepted, DropReason};
 use kestrel_link::io::outputs::IP_UDP_BYTES;
 use kestrel_link::wire::message::Flow;
@@ -127,6 +128,12 @@ impl Turn<'_> {
 
     fn handle_authentic(&mut self, came: Handover) -> Outcome {
         let outcome = match &came.packet.body {
+            // An answer goes to the core in any case, which gives it to the right shard.
+            body if self.shard.portion.is_stray(&self.core.env().cluster, body) => {
+                self.out().count(Counter::StrayShreds);
+                let is_answer = matches!(body, Body::Shred(Route::Repair, _));
+                return self.refer(if is_answer { Referral::Other } else { Referral::Stray }, came);
+            }
             Body::Message(_) | Body::Shred(Route::Evidence, _) => None,
             Body::Shred(Route::Repair, shred) if self.is_useless(&came.packet) => {
                 return self.refer(Referral::Tail(shred.signed_header().slot), came);
@@ -147,7 +154,9 @@ impl Turn<'_> {
 
     fn refer(&mut self, why: Referral, came: Handover) -> Outcome {
         // Whether a request is answered depends on when its slot last had a shred.
-        self.flush();
+        if self.core.is_inline() {
+            self.flush();
+        }
         self.tell(Report::Referred(why, came));
         Ok(Accepted::PassedUp)
     }

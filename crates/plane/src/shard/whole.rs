@@ -39,6 +39,7 @@ impl Turn<'_> {
             };
             let verified = header.admit(shred.clone()).expect("the header is the shred's own");
             let is_new = self.shard.sets.enter(header);
+            self.tell(Report::Seen(route, verified.clone()));
             self.take_whole(came, route, verified, is_new)
         })
     }
@@ -104,7 +105,6 @@ impl Turn<'_> {
     ) -> Outcome {
         let (from, header) = (came.from, *shred.signed_header());
         if is_new {
-            self.tell(Report::Seen(route, shred.clone()));
             self.shard.release(Awaited::Set(header.id()));
         }
         self.relay_if_owed(came, route, &shred);

@@ -76,7 +76,9 @@ impl FairBudget {
 
     /// Divides the time that has passed among the claimants, and what some do not need among the others.
     fn drain(&mut self, now: Time) {
-        let mut left = now - std::mem::replace(&mut self.drained_at, now);
+        let mut left = now - self.drained_at;
+        // Another shard's time may be a little ahead.
+        self.drained_at = self.drained_at.max(now);
         while !left.is_zero() && !self.backlogs.is_empty() {
             let part = std::mem::take(&mut left) / self.total_weight();
             self.backlogs.retain_mut(|(claim, backlog)| {

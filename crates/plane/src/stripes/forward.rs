@@ -26,6 +26,7 @@ use super::gate::{Gate, Passage};
 use super::layout::{Layout, Recipients};
 use crate::relay::forward::for_a_leaf;
 use crate::relay::run::{Group, MAX_WAITING, Pause, Sending, Waiting, longest_run};
+use crate::router::Shared;
 use crate::tree::Child;
 
 /// How far a carrier may run ahead of the stream, which lets a whole block pass at the speed of an ordinary link.
@@ -118,9 +119,9 @@ pub(super) struct Forwarder {
     /// For each set of a live slot, whichever its version, and for each [`Duty`].
     sent: BTreeMap<(Slot, u16), [ShredBitmap; 3]>,
     /// By stripe.
-    as_carrier: BTreeMap<usize, FairBudget>,
+    as_carrier: Shared<BTreeMap<usize, FairBudget>>,
     /// By stripe, or just one where all stripes go to the same members.
-    as_head: Vec<FairBudget>,
+    as_head: Shared<Vec<FairBudget>>,
     gate: Gate<(Key, VerifiedShred)>,
     /// The urgent ones first.
     turns: [Turns; 2],
@@ -131,6 +132,12 @@ pub(super) struct Forwarder {
 }
 
 impl Forwarder {
+    /// Another that shares this one's budgets.
+    pub(super) fn sibling(&self) -> Self {
+        let (as_carrier, as_head) = (self.as_carrier.clone(), self.as_head.clone());
+        Self { as_carrier, as_head, gate: self.gate.sibling(), ..Self::default() }
+    }
+
     pub(super) fn wake_at(&self) -> Time {
         self.go_on.into_iter().chain(self.gate.wake_at()).fold(Time::NEVER, Time::min)
     }
@@ -161,11 +168,13 @@ impl Forwarder {
     ) {
         let Some(claim) = self.claim(env, Duty::Carrier, shred) else { return };
         let cost = layout.feed_rate().time_for(Hop::ToLeaves.bytes(env, shred));
-        let budget = self.as_carrier.entry(stripe).or_default();
+        let mut budgets = self.as_carrier.lock();
+        let budget = budgets.entry(stripe).or_default();
         if !budget.has_room(env.now, claim, cost, FEED_BURST) {
             return out.count(Counter::UnrelayedShreds);
         }
         budget.charge(env.now, claim, cost);
+        drop(budgets);
         self.queue(env, out, claim, Key(Hop::ToLeaves, leaves.clone()), shred);
     }
 
@@ -187,7 +196,6 @@ impl Forwarder {
             }
         };
         let budgets = if layout.is_direct() { 1 } else { STRIPES };
-        self.as_head.resize(self.as_head.len().max(budgets), FairBudget::default());
         let own = stripe % budgets;
 
         // A lap reaches the carriers of every stripe, and each of them once for all its seats.
@@ -196,7 +204,11 @@ impl Forwarder {
             Errand::Spread { .. } => (own..own + 1, (STRIPES / budgets) as f64),
         };
         let cost = layout.seat_rate().times(share * seats).time_for(hop.bytes(env, shred));
-        let charged = &mut self.as_head[charged];
+        let mut as_head = self.as_head.lock();
+        if as_head.len() < budgets {
+            as_head.resize(budgets, FairBudget::default());
+        }
+        let charged = &mut as_head[charged];
         let has_waited = claim.is_urgent && is_just_opened(env, shred.signed_header().slot);
         let has_room = |it: &mut FairBudget| {
             it.has_room(env.now, claim, cost, HEAD_BURST)
@@ -206,6 +218,7 @@ impl Forwarder {
             return out.count(Counter::ErrandsRefused);
         }
         charged.iter_mut().for_each(|it| it.charge(env.now, claim, cost));
+        drop(as_head);
         let key = Key(hop, to.clone());
         if layout.is_direct() {
             return self.queue(env, out, claim, key, shred);

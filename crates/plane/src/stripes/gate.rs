@@ -14,6 +14,7 @@ use kestrel_link::wire::stripes::STRIPES;
 use super::budget::Claim;
 use super::forward::HEAD_BURST;
 use crate::relay::run::LONGEST_WAIT;
+use crate::router::Shared;
 
 /// A leader's first packet passes up to this many shares, so that one leader cannot hold up the others. The heads'
 /// shares add up to half a link.
@@ -49,24 +50,42 @@ impl Passage {
 
 type Held<T> = VecDeque<(Time, Passage, T)>;
 
-pub(super) struct Gate<T> {
-    /// What has passed within [`HEAD_BURST`], and its bytes by stripe. The laps' come last.
-    passed: VecDeque<(Time, Passage)>,
+/// What has passed any shard's gate within [`HEAD_BURST`].
+struct Passed {
+    passages: VecDeque<(Time, Passage)>,
+    /// By stripe. The laps' come last.
     bytes: [usize; STRIPES + 1],
+}
+
+impl Default for Passed {
+    fn default() -> Self {
+        Self { passages: VecDeque::new(), bytes: [0; _] }
+    }
+}
+
+pub(super) struct Gate<T> {
+    passed: Shared<Passed>,
     /// For each claim, the next in turn first. The budgets bound it.
     held: Vec<(Claim, Held<T>)>,
+    /// When the oldest passage that was counted at the latest try stops counting.
+    retry_at: Option<Time>,
 }
 
 impl<T> Default for Gate<T> {
     fn default() -> Self {
-        Self { passed: VecDeque::new(), bytes: [0; _], held: Vec::new() }
+        Self { passed: Shared::default(), held: Vec::new(), retry_at: None }
     }
 }
 
 impl<T> Gate<T> {
+    /// Another that shares this one's room.
+    pub(super) fn sibling(&self) -> Self {
+        Self { passed: self.passed.clone(), ..Self::default() }
+    }
+
     /// When [`release`](Self::release) may next have something.
     pub(super) fn wake_at(&self) -> Option<Time> {
-        self.passed.front().filter(|_| !self.held.is_empty()).map(|&(at, _)| at + COUNTED_FOR)
+        self.retry_at.filter(|_| !self.held.is_empty())
     }
 
     pub(super) fn hold(&mut self, now: Time, passage: Passage, item: T) {
@@ -89,22 +108,29 @@ impl<T> Gate<T> {
 
     /// The next item for which there is room, with as many copies as pass. Urgent claims go first.
     pub(super) fn release(&mut self, now: Time) -> Option<(Passage, T)> {
-        while let Some((_, old)) = self.passed.pop_front_if(|it| now >= it.0 + COUNTED_FOR) {
-            self.bytes[old.counted_at()] -= old.copies * old.bytes;
+        if self.held.is_empty() {
+            return None;
         }
+        let mut passed = self.passed.lock();
+        while let Some((_, old)) = passed.passages.pop_front_if(|it| now >= it.0 + COUNTED_FOR) {
+            passed.bytes[old.counted_at()] -= old.copies * old.bytes;
+        }
+        self.retry_at = Some(passed.passages.front().map_or(now, |it| it.0) + COUNTED_FOR);
         self.held.sort_by_key(|it| !it.0.is_urgent);
         let (turn, nth) = self.held.iter().enumerate().find_map(|(turn, (_, held))| {
-            Some((turn, held.iter().position(|it| self.copies_that_fit(&it.1) > 0)?))
+            Some((turn, held.iter().position(|it| passed.copies_that_fit(&it.1) > 0)?))
         })?;
         let (claim, mut held) = self.held.remove(turn);
         let (_, mut passage, item) = held.remove(nth)?;
         self.held.extend((!held.is_empty()).then_some((claim, held)));
-        passage.copies = self.copies_that_fit(&passage);
-        self.bytes[passage.counted_at()] += passage.copies * passage.bytes;
-        self.passed.push_back((now, passage));
+        passage.copies = passed.copies_that_fit(&passage);
+        passed.bytes[passage.counted_at()] += passage.copies * passage.bytes;
+        passed.passages.push_back((now, passage));
         Some((passage, item))
     }
+}
 
+impl Passed {
     fn copies_that_fit(&self, passage: &Passage) -> usize {
         let used = self.most_sent_to_a_carrier(passage);
         let is_own = |it: &Passage| {
@@ -113,7 +139,7 @@ impl<T> Gate<T> {
         let share = passage.share.max(passage.bytes);
         match share.saturating_sub(used) / passage.bytes {
             0 if used + passage.bytes > SHARES_FOR_FIRST_PACKETS * share => 0,
-            0 => usize::from(!self.passed.iter().rev().any(|it| is_own(&it.1))),
+            0 => usize::from(!self.passages.iter().rev().any(|it| is_own(&it.1))),
             fitting => fitting.min(passage.copies),
         }
     }

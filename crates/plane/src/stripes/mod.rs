@@ -17,6 +17,7 @@ use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::env::Env;
 use kestrel_link::io::port::Port;
 use kestrel_link::time::Time;
+use kestrel_link::wire::class::Width;
 use kestrel_link::wire::packet::Route;
 use kestrel_link::wire::relay_map::RelayMapId;
 use kestrel_link::wire::stripes::{Errand, StripeSet};
@@ -72,6 +73,12 @@ impl StripeRouter {
 }
 
 impl Router for StripeRouter {
+    fn sibling(&self, view: &View, _: Width) -> Box<dyn Router> {
+        let mut router = Self { forwarder: self.forwarder.sibling(), ..Self::default() };
+        router.follow(view);
+        Box::new(router)
+    }
+
     fn follow(&mut self, view: &View) {
         self.seats = view.seats.epochs.clone();
         self.forwarder.only_whole = view.seats.only_whole.clone();

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kestrel_broadcast::Broadcast;
 use kestrel_broadcast::jobs::{Done, Job, Workers};
 use kestrel_broadcast::leader::errors::SignerFault;
 use kestrel_broadcast::tree::summary::FirstWaveSummary;
+use kestrel_broadcast::{Broadcast, Delivery, Remote, Reports, Stepping};
 use kestrel_link::Link;
 use kestrel_link::cluster::Cluster;
 use kestrel_link::cluster::auth::Authenticator;
@@ -17,6 +17,7 @@ use kestrel_link::paths::report::PathReport;
 use kestrel_link::peer_table::PeerTable;
 use kestrel_link::time::Time;
 use kestrel_link::votes::{ReceivedVote, VoteError};
+use kestrel_link::wire::class::Width;
 use kestrel_link::wire::packet::Packet;
 use kestrel_link::wire::vote::Topic;
 use kestrel_shred::{PublicKey, Slot};
@@ -50,6 +51,29 @@ impl Protocol {
     pub fn receive(&mut self, now: Time, packet: Packet) {
         self.advance_to(now);
         self.broadcast.receive(&mut self.link, packet);
+        self.take_outputs();
+    }
+
+    /// See [`Broadcast::split`].
+    pub fn split(&mut self, width: Width, send_themselves: bool) -> Vec<Remote> {
+        self.broadcast.split(&mut self.link, width, send_themselves)
+    }
+
+    /// See [`Broadcast::split_in_place`].
+    pub fn split_in_place(&mut self, how: Stepping) {
+        self.broadcast.split_in_place(&mut self.link, how);
+    }
+
+    /// See [`Broadcast::take_deliveries`].
+    pub fn take_deliveries(&mut self, deliver: impl FnMut(usize, Vec<Delivery>)) {
+        self.broadcast.take_deliveries(&mut self.link, deliver);
+        self.take_outputs();
+    }
+
+    /// See [`Broadcast::hear`].
+    pub fn hear(&mut self, now: Time, reports: Reports) {
+        self.advance_to(now);
+        self.broadcast.hear(&mut self.link, reports);
         self.take_outputs();
     }
 

@@ -56,6 +56,18 @@ pub fn draw(seed: u64) -> Scenario {
     scenario
 }
 
+/// One of the scenarios for `seed` again, but with several shards in each node; `None` for most seeds.
+pub fn draw_with_shards(seed: u64) -> Option<Scenario> {
+    let rng = &mut rng::stream(seed, "explore shards", 0);
+    let other = || draw_under_consensus(seed).or_else(|| draw_with_lanes(seed));
+    let mut scenario = (rng.u8(..3) == 0).then(|| other().unwrap_or_else(|| draw(seed)))?;
+    scenario.name += "-shards";
+    scenario.validators.shards = Some(one_of(rng, &[2, 4, 4, 16]));
+    scenario.validators.shard_delay_ms = Some(one_of(rng, &[0.0, 0.5, 2.0, 5.0]));
+    scenario.validators.shreds_astray = Some(one_of(rng, &[0.0, 0.0, 0.05, 1.0]));
+    Some(scenario)
+}
+
 /// The scenario for `seed` again, but with slots that follow consensus; `None` for most seeds.
 pub fn draw_under_consensus(seed: u64) -> Option<Scenario> {
     const LARGEST_FAST_BLOCK: u64 = 140_000;

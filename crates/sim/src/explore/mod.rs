@@ -15,7 +15,7 @@ use kestrel_check::check;
 use kestrel_check::report::{Concern, Finding};
 use kestrel_scenario::scenario::{Network, Scenario};
 
-pub use self::draw::{draw, draw_under_consensus, draw_with_lanes};
+pub use self::draw::{draw, draw_under_consensus, draw_with_lanes, draw_with_shards};
 use crate::Options;
 
 /// A scenario in which a promise is broken.
@@ -28,7 +28,7 @@ pub struct Failure {
 }
 
 /// Runs the scenario of each seed, on `threads` threads, and returns the failures in order of seed.
-/// Some seeds are run again under consensus or with lanes. `progress` is called as each
+/// Some seeds are run again under consensus, with lanes or with several shards. `progress` is called as each
 /// seed ends.
 pub fn explore(
     seeds: Range<u64>,
@@ -42,6 +42,7 @@ pub fn explore(
             failure(draw(seed))
                 .or_else(|| failure(draw_under_consensus(seed)?))
                 .or_else(|| failure(draw_with_lanes(seed)?))
+                .or_else(|| failure(draw_with_shards(seed)?))
                 .map(shrink)
         });
         Vec::from_iter(tried.inspect(|failure| progress(failure.as_ref())).flatten())
@@ -88,6 +89,8 @@ fn shrink(mut smallest: Failure) -> Failure {
     }
     attempt(&|scenario| scenario.network = Network::default());
     attempt(&|scenario| scenario.protocol.clear());
+    attempt(&|scenario| scenario.validators.shreds_astray = None);
+    attempt(&|scenario| scenario.validators.shards = None);
     attempt(&|scenario| scenario.lanes.skew = 0.0);
     smallest
 }

@@ -23,8 +23,8 @@ pub use crate::ModelLimit;
 pub use crate::ModelStore as Disk;
 use kestrel_protocol::{
     Action, Authenticator, Body, Cluster, Counter, EpochSpec, Event, Greeting, Identity,
-    MAX_DATAGRAM_BYTES, NodeKeys, Protocol, Query, Recovered, Time, Transmit, TreeCompute,
-    Uncached, Validator, ValidatorFile, ValidatorIndex, Write, size_at_mtu,
+    MAX_DATAGRAM_BYTES, NodeKeys, Protocol, Query, Recovered, Stepping, Time, Transmit,
+    TreeCompute, Uncached, Validator, ValidatorFile, ValidatorIndex, Width, Write, size_at_mtu,
 };
 use kestrel_shred::{
     BlockRef, ClusterId, CodedSet, PublicKey, SecretKey, Shredder, SignRequest, Slot,
@@ -41,6 +41,16 @@ pub const NOBODY: usize = usize::MAX;
 /// `NET_SEED` gives every test other random streams, to show whether it passes only by luck.
 pub fn seed() -> u64 {
     std::env::var("NET_SEED").map_or(0, |seed| seed.parse().expect("NET_SEED is a number"))
+}
+
+/// Four shards, whose orders and reports take a millisecond.
+pub fn four_shards() -> Stepping {
+    Stepping { width: Width::new(4).unwrap(), delay: ms(1), astray: 0.0 }
+}
+
+/// `NET_SHARDS` shows what every test makes of those.
+pub fn usual_shards() -> Option<Stepping> {
+    std::env::var_os("NET_SHARDS").map(|_| four_shards())
 }
 
 pub fn ms(millis: u64) -> Duration {
@@ -187,6 +197,8 @@ pub struct Net {
     pub jitter_micros: u64,
     /// What a node that boots from now on computes with.
     pub compute: Arc<dyn TreeCompute>,
+    /// The shards that it has, if those are several.
+    pub shards: Option<Stepping>,
     /// The transport key that a node boots with from now on, if that is not its signing key.
     pub transport_keys: BTreeMap<usize, SecretKey>,
     /// Whether a node on the clock is given a floor of 0 as it boots. After a restart that floor may be false, which
@@ -232,6 +244,10 @@ impl Net {
     }
 
     pub fn new(file: ValidatorFile) -> Self {
+        Self::with_shards(file, usual_shards())
+    }
+
+    pub fn with_shards(file: ValidatorFile, shards: Option<Stepping>) -> Self {
         let count = file.validators.len();
         let mut net = Self {
             cluster: Arc::new(Cluster::new(file).unwrap()),
@@ -242,6 +258,7 @@ impl Net {
             distance: |_, _| 20,
             jitter_micros: 5000,
             compute: Arc::new(SharedRebuilds::default()),
+            shards,
             transport_keys: BTreeMap::new(),
             gives_floors: true,
             proxy: None,
@@ -289,6 +306,7 @@ impl Net {
         if std::mem::replace(&mut disk.was_opened, true) {
             protocol.note_earlier_process();
         }
+        self.shards.into_iter().for_each(|how| protocol.split_in_place(how));
         if self.gives_floors && self.cluster.schedule().kind().is_clock() {
             protocol.allow_signing_from(Slot(0));
         }

@@ -120,13 +120,14 @@ impl Net {
     /// A new process, which has not been given a floor.
     pub fn boot(&mut self, node: usize) -> Node {
         let identity = Identity::with_one_key(key(node), self.rng.u64(..));
-        let core = Standalone::new(
+        let mut core = Standalone::new(
             self.cluster.clone(),
             identity,
             Arc::new(Uncached),
             self.now,
             self.memory_bytes,
         );
+        super::usual_shards().into_iter().for_each(|how| core.split_in_place(how));
         Node {
             core,
             events: Vec::new(),

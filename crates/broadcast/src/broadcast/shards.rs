@@ -1,0 +1,228 @@
+//! The core's end of its shards: the one that runs inline, and the queues to those that run apart.
+//!
+//! With a width of one, the inline shard has all sets. Otherwise it has none, and only opens the datagrams that are for the core.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use kestrel_link::Link;
+use kestrel_link::io::env::Env;
+use kestrel_link::io::port::Port;
+use kestrel_link::io::shard_port::LinkView;
+use kestrel_link::time::{Time, ms};
+use kestrel_link::wire::class::{Class, Width};
+use kestrel_link::wire::packet::Packet;
+use kestrel_plane::steering::{Addressee, class_of, class_of_datagram};
+use kestrel_plane::{Core, Delivery, Order, Remote, Report, Reports, Shard, Turn, View};
+
+use crate::broadcast::Broadcast;
+use crate::held::Held;
+use crate::ingest::Ingest;
+use crate::relay::maps::RelayMaps;
+
+/// While shards report, they are told this often what the link has measured and whose addresses it has confirmed.
+const LINK_VIEW_PERIOD: Duration = ms(10);
+
+/// What waits for the shards that run apart.
+pub(super) struct Apart {
+    width: Width,
+    /// The latest that they were given.
+    link_view: LinkView,
+    /// By shard. The driver drains them after each batch of inputs, which bounds them.
+    queues: Vec<Vec<Delivery>>,
+}
+
+impl Apart {
+    fn send(&mut self, class: Class, delivery: Delivery) {
+        self.queues[class.shard(self.width)].push(delivery);
+    }
+
+    fn send_to_all(&mut self, delivery: impl Fn() -> Delivery) {
+        self.queues.iter_mut().for_each(|queue| queue.push(delivery()));
+    }
+
+    fn renew_link_view(&mut self, link: &Link) {
+        let view = LinkView::of(link);
+        self.send_to_all(|| Delivery::Link(view.clone().into()));
+        self.link_view = view;
+    }
+
+    /// Queues `order`, or returns it if it is for the inline shard.
+    fn route(&mut self, env: &Env, order: Order) -> Option<Order> {
+        match Addressee::of(&env.cluster, &order) {
+            Addressee::Own => return Some(order),
+            Addressee::One(class) => self.send(class, Delivery::Order(order)),
+            Addressee::All => self.send_to_all(|| Delivery::Order(order.clone())),
+        }
+        None
+    }
+}
+
+/// The core, while its inline shard has a turn.
+struct Inline<'a>(&'a mut Broadcast, &'a mut Link);
+
+impl Core for Inline<'_> {
+    fn env(&self) -> &Env {
+        &self.1.env
+    }
+
+    fn port(&mut self) -> (&Env, &mut dyn Port) {
+        (&self.1.env, &mut self.1.out)
+    }
+
+    fn hear(&mut self, report: Report) {
+        self.0.handle_report(self.1, report);
+    }
+
+    fn is_inline(&self) -> bool {
+        true
+    }
+
+    fn poll_order(&mut self) -> Option<Order> {
+        let Self(core, link) = self;
+        if let Some(apart) = core.apart.as_mut().filter(|it| !it.link_view.is_current(link)) {
+            apart.renew_link_view(link);
+        }
+        loop {
+            let order = core.next_order()?;
+            let Some(apart) = &mut core.apart else { return Some(order) };
+            if let Some(own) = apart.route(&link.env, order) {
+                return Some(own);
+            }
+        }
+    }
+
+    fn takes_job(&mut self, now: Time) -> bool {
+        self.0.jobs.hands_out(now)
+    }
+}
+
+pub(super) fn make_view(relay_maps: &mut RelayMaps, ingest: &Ingest, held: &Held) -> View {
+    let (maps, seats) = relay_maps.routes();
+    View { maps, seats, banned: ingest.bans.banned.clone(), fresh_from: held.fresh_from.clone() }
+}
+
+impl Broadcast {
+    /// Gives all sets to `width` shards, which the driver is to run. Call it before the first datagram. The driver must then
+    /// drain [`take_deliveries`](Self::take_deliveries) after each batch of inputs, and pass on what the shards [report](Self::hear).
+    ///
+    /// Unless they `send_themselves`, their runs leave through the link.
+    pub fn split(&mut self, link: &mut Link, width: Width, send_themselves: bool) -> Vec<Remote> {
+        assert!(self.apart.is_none(), "the sets have been given away already");
+        self.give_orders(link);
+        let queues = std::iter::repeat_with(Vec::new).take(width.get()).collect();
+        self.apart = Some(Apart { width, link_view: LinkView::of(link), queues }.into());
+        let shards = self.shard.as_mut().expect("no turn is under way").split(width);
+        shards.into_iter().map(|shard| Remote::new(shard, link, send_themselves)).collect()
+    }
+
+    /// Calls `deliver` for each shard that has something waiting, with its number.
+    pub fn take_deliveries(
+        &mut self,
+        link: &mut Link,
+        mut deliver: impl FnMut(usize, Vec<Delivery>),
+    ) {
+        if self.has_deliveries(link) {
+            self.give_orders(link);
+            let queues = self.apart.iter_mut().flat_map(|it| &mut it.queues).enumerate();
+            for (nth, queue) in queues.filter(|(_, queue)| !queue.is_empty()) {
+                deliver(nth, std::mem::take(queue));
+            }
+        }
+    }
+
+    pub(super) fn has_deliveries(&self, link: &Link) -> bool {
+        self.apart.as_ref().is_some_and(|apart| {
+            apart.queues.iter().any(|it| !it.is_empty())
+                || self.ingest.assembly.has_orders()
+                || !self.is_view_current()
+                || !apart.link_view.is_current(link)
+        })
+    }
+
+    /// Takes what a shard has said. Those of one shard must come in their order.
+    pub fn hear(&mut self, link: &mut Link, reports: Reports) {
+        for report in reports.open(link) {
+            // A guest may have been dismissed since.
+            if report.peer().is_none_or(|it| !it.is_guest() || link.out.guests().get(it).is_some())
+            {
+                self.handle_report(link, report);
+            }
+        }
+        let is_old =
+            |it: &&mut Box<Apart>| link.env.now >= it.link_view.made_at() + LINK_VIEW_PERIOD;
+        if let Some(apart) = self.apart.as_mut().filter(is_old) {
+            apart.renew_link_view(link);
+        }
+        self.give_orders(link);
+    }
+
+    /// Takes datagrams from the network. The more at once, the less each costs.
+    pub fn receive_datagrams(&mut self, link: &mut Link, datagrams: &[&[u8]]) {
+        if self.apart.is_none() {
+            self.run_shard(link, |shard| shard.receive_datagrams(datagrams));
+            return self.send_runs(link);
+        }
+        self.give_orders(link);
+        let mut own = Vec::with_capacity(datagrams.len());
+        for &datagram in datagrams {
+            match class_of_datagram(&link.env.cluster, datagram).zip(self.apart.as_mut()) {
+                Some((class, apart)) => apart.send(class, Delivery::Datagram(datagram.into())),
+                None => own.push(datagram),
+            }
+        }
+        self.run_shard(link, |shard| shard.receive_datagrams(&own));
+        self.step_shards(link);
+    }
+
+    /// Takes one packet that has already been parsed. It goes the same way as its datagram would.
+    pub fn receive(&mut self, link: &mut Link, packet: Packet) {
+        if let Some(apart) = &mut self.apart
+            && let Some(class) = class_of(&link.env.cluster, &packet.body)
+        {
+            apart.send(class, Delivery::Packet(packet));
+        } else {
+            self.run_shard(link, |shard| shard.receive(packet));
+        }
+        self.step_shards(link);
+    }
+
+    /// Gives the inline shard a turn, after which the table is up to date with it, and no order waits.
+    pub(super) fn run_shard(&mut self, link: &mut Link, work: impl FnOnce(&mut Turn)) {
+        let mut shard = self.shard.take().expect("the core answers a report only with orders");
+        shard.run(&mut Inline(self, link), work);
+        self.shard = Some(shard);
+    }
+
+    /// Queues an order. All are in the table's queue, since none may overtake another.
+    pub(super) fn order(&mut self, order: Order) {
+        self.ingest.assembly.order(order);
+    }
+
+    /// Has the orders that wait carried out, or queued for their shards.
+    pub(super) fn give_orders(&mut self, link: &mut Link) {
+        self.run_shard(link, |_| {});
+    }
+
+    pub(super) fn shard(&self) -> &Shard {
+        self.shard.as_ref().expect("the core answers a report only with orders")
+    }
+
+    fn is_view_current(&self) -> bool {
+        !self.relay_maps.has_changed()
+            && Arc::ptr_eq(&self.view.banned, &self.ingest.bans.banned)
+            && Arc::ptr_eq(&self.view.fresh_from, &self.held.fresh_from)
+    }
+
+    fn next_order(&mut self) -> Option<Order> {
+        if !self.is_view_current() {
+            self.view = make_view(&mut self.relay_maps, &self.ingest, &self.held);
+            return Some(Order::View(self.view.clone()));
+        }
+        let order = self.ingest.assembly.poll_order()?;
+        if let Order::Forget(slot) = order {
+            self.held.note_out_of_memory(slot);
+        }
+        Some(order)
+    }
+}

@@ -1,0 +1,95 @@
+//! Nodes with several shards, whose orders and reports take time.
+
+use kestrel_protocol::{Body, Counter, Event, Route, Stepping};
+use kestrel_shred::{CodedSet, Slot};
+
+use crate::net::{Net, bytes, file, four_shards, id_of, ms};
+use crate::scene::{Scene, VICTIM};
+
+/// Each set has a tree of its own, so neighbouring sets are in different shards.
+fn net_of(count: usize, shards: Stepping) -> Net {
+    let mut file = file(vec![1; count]);
+    file.protocol.sets_per_tree = 1;
+    Net::with_shards(file, Some(shards))
+}
+
+fn scene(delay_ms: u64) -> Scene {
+    let mut scene = Scene::among(net_of(10, Stepping { delay: ms(delay_ms), ..four_shards() }));
+    scene.net.run(2 * delay_ms);
+    scene
+}
+
+fn send_in_a_lap(scene: &mut Scene, set: &CodedSet, count: usize) {
+    for index in set.header().shape.indices().take(count) {
+        scene.net.inject(2, VICTIM.get(), Body::Shred(Route::LATER_WAVE, set.shred(index).into()));
+    }
+}
+
+#[test]
+fn blocks_arrive_without_repair_however_many_shreds_are_steered_wrongly() {
+    for astray in [0.0, 0.1, 1.0] {
+        let mut net = net_of(12, Stepping { astray, ..four_shards() });
+        net.loss = 0.05;
+        let chain = net.chain(0..3, 700_000);
+        net.run(1000);
+        for node in &net.nodes[1..] {
+            assert!(chain.iter().all(|&it| node.completed(it) == Some(false)), "{astray}");
+            assert_eq!(node.count(Counter::RebuiltSets), 18);
+            assert!(node.count(Counter::StrayShreds) > 0 || astray == 0.0);
+        }
+    }
+}
+
+#[test]
+fn two_versions_that_enter_different_shards_at_once_make_a_proof() {
+    let mut scene = scene(5);
+    let other = scene.net.shred(0, None, &bytes(300_000, 2));
+    let first = scene.net.shred(0, None, &scene.block).remove(0);
+    send_in_a_lap(&mut scene, &first, 1);
+    send_in_a_lap(&mut scene, &other[1], 1);
+    assert!(!scene.blames_the_leader());
+    scene.net.run(20);
+    assert!(scene.victim().when(|it| matches!(it, Event::Equivocation(_))).is_some());
+}
+
+#[test]
+fn two_versions_that_are_mixed_across_shards_make_no_block() {
+    let mut scene = scene(5);
+    let versions = [1, 2].map(|seed| scene.net.shred(0, None, &bytes(300_000, seed)));
+    for (version, number) in [(0, 0), (1, 1), (0, 2), (1, 0), (0, 1), (1, 2)] {
+        send_in_a_lap(&mut scene, &versions[version][number], 128);
+    }
+    scene.net.run(50);
+    assert_eq!(scene.count(Counter::RebuiltSets), 3);
+    assert!(versions.iter().all(|it| scene.victim().completed(id_of(it)).is_none()));
+    assert!(scene.blames_the_leader());
+}
+
+#[test]
+fn a_set_that_a_shard_lets_in_by_an_old_view_is_refused() {
+    let mut scene = scene(5);
+    scene.net.run_to_slot(1);
+    let [settled, rooted] = [0, 1].map(|slot| scene.net.shred(slot, None, &bytes(2000, slot)));
+    send_in_a_lap(&mut scene, &rooted[0], 2);
+    scene.net.run(20);
+    scene.net.set_root(VICTIM.get(), id_of(&rooted));
+    send_in_a_lap(&mut scene, &settled[0], 2);
+    assert_eq!(scene.victim().protocol.root(), Some(id_of(&rooted)));
+    scene.net.run(20);
+    assert_eq!(scene.count(Counter::RebuiltSets), 2);
+    assert_eq!(scene.victim().protocol.broadcast().witnesses(Slot(0)).count(), 0);
+}
+
+#[test]
+fn a_full_queue_drops_and_counts_packets_and_leaves_room_for_evidence() {
+    let mut scene = scene(5);
+    let versions = [1, 2].map(|seed| scene.net.shred(0, None, &bytes(2000, seed)).remove(0));
+    let unasked = scene.datagram(2, Body::Shred(Route::Repair, versions[0].shred(0).into()));
+    (0..5000).for_each(|_| scene.deliver(&unasked));
+    for version in &versions {
+        scene.net.inject(3, VICTIM.get(), Body::Shred(Route::Evidence, version.shred(0).into()));
+    }
+    scene.net.run(20);
+    assert_eq!(scene.count(Counter::PacketQueueFull), 5000 - 4096);
+    assert!(scene.blames_the_leader());
+}

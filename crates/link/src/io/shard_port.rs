@@ -1,0 +1,210 @@
+//! The [`Port`] of a shard on another thread. It goes by a copy of what the link knows, and sums up what the link must learn.
+//!
+//! Only the pacer and the guests are shared. A run for an address that may be a stranger's is left to the link, which alone
+//! keeps the allowances (T4).
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use rustc_hash::FxHashSet;
+
+use crate::Link;
+use crate::cluster::auth::Authenticator;
+use crate::cluster::epoch::ValidatorIndex;
+use crate::io::counters::{Counter, Counters};
+use crate::io::env::Env;
+use crate::io::outputs::{IP_UDP_BYTES, Priority};
+use crate::io::pacer::Pacer;
+use crate::io::port::Port;
+use crate::io::run::{Parcel, Run};
+use crate::peers::RENEWAL_LEAD;
+use crate::rate_limiter::Rate;
+use crate::time::Time;
+
+/// What the link knew at one moment.
+#[derive(Clone)]
+pub struct LinkView {
+    env: Env,
+    auth: Authenticator,
+    pacer: Arc<Pacer>,
+    is_following: bool,
+    link_rate: Rate,
+    nothing_spare_until: Option<Time>,
+    /// By validator index, for the addresses of that moment.
+    confirmed_until: Arc<[Time]>,
+}
+
+impl LinkView {
+    pub fn of(link: &Link) -> Self {
+        let Link { env, out, .. } = link;
+        Self {
+            env: env.clone(),
+            auth: out.authenticator().clone(),
+            pacer: out.pacer.clone(),
+            is_following: out.is_following(),
+            link_rate: out.link_rate(env),
+            nothing_spare_until: out.has_nothing_spare_until(env),
+            confirmed_until: out.peers.confirmed_until().collect(),
+        }
+    }
+
+    pub fn made_at(&self) -> Time {
+        self.env.now
+    }
+
+    /// Whether it is still right about who is who. Its measurements and confirmations grow old in any case.
+    pub fn is_current(&self, link: &Link) -> bool {
+        let (old, new) = (&self.env, &link.env);
+        let running = |env: &Env| env.cluster.epoch_at(env.now).spec().first_slot;
+        Arc::ptr_eq(&old.cluster, &new.cluster)
+            && (old.me, old.first_known_slot) == (new.me, new.first_known_slot)
+            && (old.link_rate, running(old)) == (new.link_rate, running(new))
+            && self.auth.has_keys_of(link.authenticator())
+            && self.is_following == link.out.is_following()
+    }
+}
+
+/// What a port has gathered for the link.
+#[derive(Default)]
+pub struct Tally {
+    counters: Counters,
+    /// The datagrams that it has sent itself, and their length.
+    sent: (usize, usize),
+    /// The bytes that have come, and those of them that were answers to requests.
+    received: (u64, u64),
+    heard: Option<(ValidatorIndex, Time)>,
+    /// Those that the link is to send. The pacer has been charged for them.
+    runs: Vec<(ValidatorIndex, Run, bool)>,
+}
+
+impl Tally {
+    pub fn runs(&self) -> usize {
+        self.runs.len()
+    }
+
+    pub fn add_to(self, link: &mut Link) {
+        let Link { env, out, .. } = link;
+        self.counters.iter().for_each(|(counter, n)| out.count_many(counter, n as usize));
+        out.note_sent(env, self.sent.0, self.sent.1);
+        out.gauge.traffic.received += self.received.0;
+        out.gauge.traffic.repaired += self.received.1;
+        self.heard.into_iter().for_each(|(from, at)| out.note_heard(env, from, at));
+        for (to, run, is_bulk) in self.runs {
+            out.pacer.refund(env, bytes_on_link(&run));
+            out.send_run(env, to, &run, is_bulk);
+        }
+    }
+}
+
+fn bytes_on_link(run: &Run) -> usize {
+    run.wire_len() + run.len() * IP_UDP_BYTES
+}
+
+pub struct ShardPort {
+    view: LinkView,
+    rng: fastrand::Rng,
+    /// Whether its thread has a socket. Otherwise the link sends all its runs.
+    sends_itself: bool,
+    /// The peers of which the link has been left a run under this view, so that it renews their confirmations.
+    renewed: FxHashSet<ValidatorIndex>,
+    /// Its thread drains these in each turn.
+    parcels: VecDeque<Parcel>,
+    tally: Option<Box<Tally>>,
+}
+
+impl ShardPort {
+    pub fn new(link: &mut Link, sends_itself: bool) -> Self {
+        let (view, rng) = (LinkView::of(link), link.out.rng.fork());
+        let (renewed, parcels, tally) = Default::default();
+        Self { view, rng, sends_itself, renewed, parcels, tally }
+    }
+
+    /// Goes by `view` from now on, and returns its `Env`.
+    pub fn follow(&mut self, view: LinkView) -> Env {
+        self.view = view;
+        self.renewed.clear();
+        self.view.env.clone()
+    }
+
+    /// The `Env` of its view, whose time is that of the addresses which the view confirms.
+    pub fn env(&self) -> &Env {
+        &self.view.env
+    }
+
+    pub fn poll_parcel(&mut self) -> Option<Parcel> {
+        self.parcels.pop_front()
+    }
+
+    pub fn tally(&self) -> Option<&Tally> {
+        self.tally.as_deref()
+    }
+
+    pub fn take_tally(&mut self) -> Option<Box<Tally>> {
+        self.tally.take()
+    }
+
+    fn sums(&mut self) -> &mut Tally {
+        self.tally.get_or_insert_default()
+    }
+
+    fn may_send_to(&mut self, now: Time, to: ValidatorIndex) -> bool {
+        let until = self.view.confirmed_until.get(to.get()).copied().unwrap_or_default();
+        self.sends_itself && now < until && (now + RENEWAL_LEAD < until || !self.renewed.insert(to))
+    }
+}
+
+impl Port for ShardPort {
+    fn authenticator(&self) -> &Authenticator {
+        &self.view.auth
+    }
+
+    fn rng(&mut self) -> &mut fastrand::Rng {
+        &mut self.rng
+    }
+
+    fn is_following(&self) -> bool {
+        self.view.is_following
+    }
+
+    fn link_rate(&self, _: &Env) -> Rate {
+        self.view.link_rate
+    }
+
+    fn link_busy_until(&mut self, env: &Env, priority: Priority) -> Option<Time> {
+        let must_yield = |&until: &Time| priority == Priority::Spare && env.now < until;
+        let yields_until = self.view.nothing_spare_until.filter(must_yield);
+        yields_until.or_else(|| self.view.pacer.busy_until(env, priority))
+    }
+
+    fn send_run(&mut self, env: &Env, to: ValidatorIndex, run: &Run, is_bulk: bool) {
+        self.view.pacer.charge(env, bytes_on_link(run));
+        if !self.may_send_to(env.now, to) {
+            return self.sums().runs.push((to, run.clone(), is_bulk));
+        }
+        let sent = &mut self.sums().sent;
+        *sent = (sent.0 + run.len(), sent.1 + run.wire_len());
+        for contents in run.parcels() {
+            self.parcels.push_back(Parcel {
+                to,
+                is_bulk,
+                sealer: self.view.auth.sealer(to),
+                contents,
+            });
+        }
+    }
+
+    fn note_received(&mut self, datagram_len: usize, is_repair: bool) {
+        let (bytes, sums) = ((datagram_len + IP_UDP_BYTES) as u64, &mut self.sums().received);
+        *sums = (sums.0 + bytes, sums.1 + if is_repair { bytes } else { 0 });
+    }
+
+    fn note_heard(&mut self, env: &Env, from: ValidatorIndex) {
+        if env.cluster.epoch_at(env.now).member(from).is_some() {
+            self.sums().heard = Some((from, env.now));
+        }
+    }
+
+    fn count_many(&mut self, counter: Counter, amount: usize) {
+        self.sums().counters.add(counter, amount);
+    }
+}

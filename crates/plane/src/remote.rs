@@ -1,0 +1,269 @@
+//! A shard that runs apart from the core, as on another thread. It is given [`Delivery`]s, and gives back [`Reports`].
+//!
+//! No report of a set is ever dropped. Packets for the core have a bounded room, and are dropped and counted beyond it.
+//! If the core falls far behind all the same, the shard is [held up](Remote::is_held_up), and leaves its socket to overflow.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use kestrel_link::cluster::guests::Precedence;
+use kestrel_link::io::counters::Counter;
+use kestrel_link::io::env::Env;
+use kestrel_link::io::port::Port;
+use kestrel_link::io::run::Parcel;
+use kestrel_link::io::shard_port::{LinkView, ShardPort, Tally};
+use kestrel_link::time::{Time, ms};
+use kestrel_link::wire::packet::{Body, Packet, Route};
+use kestrel_link::{Link, SWEEP_PERIOD};
+
+use crate::seam::{Core, Handover, Order, Report};
+use crate::shard::Shard;
+
+/// A shard that is run late makes up for at most this much of its link's time at once.
+pub const MOST_LATENESS: Duration = ms(25);
+
+/// The progress of sets and the counters are reported at most this often. Statuses and repair go by tens of milliseconds.
+const PROGRESS_PERIOD: Duration = ms(3);
+
+/// A packet is dropped while this many wait for the core. Evidence has room that nothing else can take.
+const ROOM_FOR_FOLLOWERS: usize = 512;
+const ROOM_FOR_PACKETS: usize = 4096;
+const ROOM_FOR_EVIDENCE: usize = 8192;
+
+/// A shard is held up while its unheard reports take about this much memory. Each but a rebuilt set counts as a packet.
+const MOST_UNHEARD_BYTES: usize = 32 << 20;
+const BYTES_OF_A_REPORT: usize = 1500;
+
+/// What the core sends such a shard.
+pub enum Delivery {
+    Link(Box<LinkView>),
+    Order(Order),
+    /// It has reached the core, and is this shard's.
+    Datagram(Vec<u8>),
+    Packet(Packet),
+}
+
+impl Delivery {
+    /// Whether the shard should be woken for it. Otherwise it is enough that it comes before the next datagram.
+    pub fn is_urgent(&self) -> bool {
+        use Order::{Handle, Lend, MapKnown, Purge, Take};
+        matches!(
+            self,
+            Self::Datagram(_)
+                | Self::Packet(_)
+                | Self::Order(MapKnown(..) | Purge(_) | Take(..) | Handle(_) | Lend(_))
+        )
+    }
+}
+
+/// How much has been reported and not yet heard.
+#[derive(Default)]
+struct Unheard {
+    packets: AtomicUsize,
+    bytes: AtomicUsize,
+}
+
+/// A part of that, until it is dropped.
+struct Share {
+    of: Arc<Unheard>,
+    packets: usize,
+    bytes: usize,
+}
+
+impl Drop for Share {
+    fn drop(&mut self) {
+        self.of.packets.fetch_sub(self.packets, Relaxed);
+        self.of.bytes.fetch_sub(self.bytes, Relaxed);
+    }
+}
+
+/// All that a shard has had to say since the last time. The core hears them together, so nothing of another shard comes
+/// between a set's `Unknown` and its `Seen`.
+pub struct Reports {
+    reports: Vec<Report>,
+    tally: Option<Box<Tally>>,
+    _share: Share,
+}
+
+impl Reports {
+    /// Whether the core should be woken for them. Otherwise it is enough that it hears them before its next timer.
+    pub fn is_urgent(&self) -> bool {
+        self.tally.as_ref().is_some_and(|it| it.runs() > 0)
+            || self.reports.iter().any(|it| !matches!(it, Report::Progress(_)))
+    }
+
+    /// Gives `link` its part, and returns the core's.
+    pub fn open(self, link: &mut Link) -> Vec<Report> {
+        self.tally.into_iter().for_each(|it| it.add_to(link));
+        self.reports
+    }
+}
+
+/// The shard's end of the queues.
+struct End {
+    env: Env,
+    port: ShardPort,
+    reports: Vec<Report>,
+    /// The packets among those.
+    packets: usize,
+    unheard: Arc<Unheard>,
+}
+
+impl End {
+    fn has_room_for(&self, came: &Handover) -> bool {
+        let room = match came.packet.body {
+            _ if self.port.authenticator().precedence(came.from) < Precedence::Greeted => {
+                ROOM_FOR_FOLLOWERS
+            }
+            Body::Shred(Route::Evidence, _) => ROOM_FOR_EVIDENCE,
+            _ => ROOM_FOR_PACKETS,
+        };
+        self.packets + self.unheard.packets.load(Relaxed) < room
+    }
+}
+
+impl Core for End {
+    fn env(&self) -> &Env {
+        &self.env
+    }
+
+    fn port(&mut self) -> (&Env, &mut dyn Port) {
+        (&self.env, &mut self.port)
+    }
+
+    fn hear(&mut self, report: Report) {
+        if let Report::Referred(_, came) = &report {
+            if !self.has_room_for(came) {
+                return self.port.count_many(Counter::PacketQueueFull, came.is_counted.into());
+            }
+            self.packets += 1;
+        }
+        self.reports.push(report);
+    }
+
+    fn is_inline(&self) -> bool {
+        false
+    }
+
+    fn poll_order(&mut self) -> Option<Order> {
+        None
+    }
+
+    fn takes_job(&mut self, _: Time) -> bool {
+        false
+    }
+}
+
+/// After each batch of inputs, call [`tick`](Self::tick), and drain the parcels and the reports.
+pub struct Remote {
+    shard: Shard,
+    end: End,
+    progress_at: Time,
+    sweep_at: Time,
+}
+
+impl Remote {
+    /// Unless it `sends_itself`, it gives no parcels, and the core sends for it.
+    pub fn new(shard: Shard, link: &mut Link, sends_itself: bool) -> Self {
+        let (port, env) = (ShardPort::new(link, sends_itself), link.env.clone());
+        let (progress_at, sweep_at) = (env.now, env.now + SWEEP_PERIOD);
+        let end = End { env, port, reports: Vec::new(), packets: 0, unheard: Arc::default() };
+        Self { shard, end, progress_at, sweep_at }
+    }
+
+    /// The `Env` by whose cluster and time the members' addresses are to be found.
+    pub fn addressed_by(&self) -> &Env {
+        self.end.port.env()
+    }
+
+    /// Whether it should be given no datagrams for now.
+    pub fn is_held_up(&self) -> bool {
+        self.end.unheard.bytes.load(Relaxed) > MOST_UNHEARD_BYTES
+    }
+
+    fn advance_to(&mut self, now: Time) {
+        self.end.env.now = self.end.env.now.max(now);
+    }
+
+    /// Takes what the core has sent. Each is carried out in full before the next.
+    pub fn take(&mut self, now: Time, delivery: Delivery) {
+        self.advance_to(now);
+        let (is_held_up, Self { shard, end, .. }) = (self.is_held_up(), self);
+        match delivery {
+            Delivery::Link(view) => {
+                let (now, made_at) = (end.env.now, view.made_at());
+                end.env = end.port.follow(*view);
+                (end.env.now, end.env.lateness) = (now.max(made_at), Duration::ZERO);
+            }
+            Delivery::Order(order) => shard.run(end, |turn| turn.obey(order)),
+            _ if is_held_up => end.port.count(Counter::PacketQueueFull),
+            Delivery::Datagram(bytes) => shard.run(end, |turn| turn.receive_datagrams(&[&bytes])),
+            Delivery::Packet(packet) => shard.run(end, |turn| turn.receive(packet)),
+        }
+    }
+
+    /// Takes datagrams from its own socket.
+    pub fn receive_datagrams(&mut self, now: Time, datagrams: &[&[u8]]) {
+        self.advance_to(now);
+        self.shard.run(&mut self.end, |turn| turn.receive_datagrams(datagrams));
+    }
+
+    /// When [`tick`](Self::tick) is next needed.
+    pub fn wake_at(&self) -> Time {
+        let progress_at = if self.end.port.tally().is_some() || self.shard.has_progress() {
+            self.progress_at
+        } else {
+            Time::NEVER
+        };
+        self.shard.send_at().min(self.shard.ask_at()).min(self.sweep_at).min(progress_at)
+    }
+
+    /// Does whatever has become due, and returns what there is to tell the core.
+    pub fn tick(&mut self, now: Time) -> Option<Reports> {
+        self.advance_to(now);
+        let Self { shard, end, .. } = self;
+        let now = end.env.now;
+        if now >= shard.send_at() {
+            end.env.lateness = (now - shard.send_at()).min(MOST_LATENESS);
+            shard.run(end, |turn| turn.send());
+            end.env.lateness = Duration::ZERO;
+        }
+        if now >= shard.ask_at() {
+            shard.run(end, |turn| turn.ask_for_maps());
+        }
+        if now >= self.sweep_at {
+            self.sweep_at = now + SWEEP_PERIOD;
+            shard.run(end, |turn| turn.sweep());
+        }
+        let is_due =
+            now >= self.progress_at && (shard.has_progress() || end.port.tally().is_some());
+        if is_due {
+            self.progress_at = now + PROGRESS_PERIOD;
+            shard.run(end, |turn| turn.flush());
+        }
+        let has_runs = end.port.tally().is_some_and(|it| it.runs() > 0);
+        (is_due || has_runs || !end.reports.is_empty()).then(|| self.take_reports())
+    }
+
+    fn take_reports(&mut self) -> Reports {
+        let End { port, reports, packets, unheard, .. } = &mut self.end;
+        let (reports, tally) = (std::mem::take(reports), port.take_tally());
+        let size = |report: &Report| match report {
+            Report::Rebuilt { coded, .. } => BYTES_OF_A_REPORT + 2 * coded.header().len as usize,
+            Report::Progress(_) => size_of::<Report>(),
+            _ => BYTES_OF_A_REPORT,
+        };
+        let of_tally = tally.as_ref().map_or(0, |it| BYTES_OF_A_REPORT * (1 + it.runs()));
+        let (packets, bytes) =
+            (std::mem::take(packets), reports.iter().map(size).sum::<usize>() + of_tally);
+        unheard.packets.fetch_add(packets, Relaxed);
+        unheard.bytes.fetch_add(bytes, Relaxed);
+        Reports { reports, tally, _share: Share { of: unheard.clone(), packets, bytes } }
+    }
+
+    /// The next packets to send to one peer.
+    pub fn poll_parcel(&mut self) -> Option<Parcel> {
+        self.end.port.poll_parcel()
+    }
+}
