@@ -250,7 +250,9 @@ impl NodeFile {
         config.socket_buffer_bytes = self.socket_buffer_bytes.unwrap_or(config.socket_buffer_bytes);
         config.offloads = self.offloads.unwrap_or(config.offloads);
         config.max_datagram_bytes = self.max_datagram_bytes.unwrap_or(config.max_datagram_bytes);
-        config.turn = self.turn_us.map_or(config.turn, Duration::from_micros);
+        if let Some(beat) = self.turn_us.map(Duration::from_micros) {
+            (config.least_turn, config.turn) = (beat, beat);
+        }
         config.max_worker_threads = self.max_worker_threads.unwrap_or(config.max_worker_threads);
         config.max_send_threads = self.max_send_threads.unwrap_or(config.max_send_threads);
         config.flood_filter_threads =

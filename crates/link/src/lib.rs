@@ -5,6 +5,7 @@
 //! | module | what it holds |
 //! | --- | --- |
 //! | `time`, `rate_limiter` | monotonic time, the slot clock, and the one rate limiter |
+//! | `beat` | how often a busy thread may be woken |
 //! | `schedule` | when each slot is: by the wall clock, or as consensus opens it |
 //! | `wire` | the formats of packets and messages, and the refusal of replays |
 //! | `cluster` | the validators, their epochs and settings, and the authentication of each hop |
@@ -20,6 +21,7 @@
 #![allow(missing_docs, reason = "most items are public only for the layers above")]
 
 pub mod agreement;
+pub mod beat;
 pub mod cluster;
 pub mod gauge;
 pub mod io;

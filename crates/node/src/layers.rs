@@ -105,6 +105,10 @@ impl Layers {
         either!(self.next_deadline())
     }
 
+    pub(crate) fn urgent_deadline(&self) -> Time {
+        self.broadcast().urgent_deadline(self)
+    }
+
     pub(crate) fn tick(&mut self, now: Time) {
         either!(self.tick(now))
     }

@@ -163,7 +163,7 @@ fn launch(
     let driver = Driver::new(layers, signing, machine, config.memory_bytes);
     let (alive, running) = watch::channel(());
     let run = move || {
-        driver.run(mailbox, config.turn);
+        driver.run(mailbox, config.least_turn..=config.turn);
         drop(alive);
     };
     thread::Builder::new()

@@ -100,9 +100,14 @@ impl SimDisk {
         }
     }
 
-    /// When the next write, answer or task is ready.
-    pub fn next_deadline(&self) -> Option<Nanos> {
-        let write = self.writes.front().map(|&(_, end, _)| end);
+    /// When the next write is done.
+    pub fn next_write(&self) -> Option<Nanos> {
+        self.writes.front().map(|&(_, end, _)| end)
+    }
+
+    /// When the next answer, task or urgent write is.
+    pub fn urgent_deadline(&self) -> Option<Nanos> {
+        let write = self.writes.iter().find(|(.., it)| it.is_urgent()).map(|&(_, end, _)| end);
         let task = self.keeper_task.as_ref().map(|&(end, _)| end);
         write.into_iter().chain(self.answers.front().map(|&(end, _)| end)).chain(task).min()
     }

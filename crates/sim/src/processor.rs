@@ -17,7 +17,7 @@ pub(crate) struct Processor {
     /// When the latest datagrams would have come at [`rates::HEAVY_SPACING`].
     spaced_until: Nanos,
     /// Whether the load is so heavy that the packet thread leaves reading and sending to others.
-    is_helped: bool,
+    pub is_helped: bool,
 }
 
 /// The datagrams that a node sends together. Those of one length for one peer are a batch.

@@ -88,6 +88,8 @@ pub struct Broadcast {
     /// The bytes of sets that wait in the layer above.
     bytes_above: usize,
     sweep_at: Time,
+    /// The blocks that have been claimed since the last sweep.
+    claimed: u32,
     /// The caller drains this after each batch of inputs, which bounds it.
     outputs: VecDeque<Output>,
 }
@@ -119,6 +121,7 @@ impl Broadcast {
             pinned: BTreeSet::new(),
             bytes_above: 0,
             sweep_at: link.env.now,
+            claimed: 0,
             outputs: VecDeque::new(),
         }
     }
@@ -142,7 +145,7 @@ impl Broadcast {
     /// Takes a block that is [whole](Output::Whole), and returns its sets in order. It returns `None` if the block has
     /// been claimed before, or one of its sets has been dropped since.
     pub fn claim(&mut self, block: BlockRef) -> Option<Vec<SetId>> {
-        self.ingest.assembly.claim(block)
+        self.ingest.assembly.claim(block).inspect(|_| self.claimed += 1)
     }
 
     /// Says that the layer above holds a block. Its slot then takes no new version unasked, and peers are told its tail.

@@ -160,8 +160,7 @@ impl Broadcast {
     /// Takes datagrams from the network. The more at once, the less each costs.
     pub fn receive_datagrams(&mut self, link: &mut Link, datagrams: &[&[u8]]) {
         if self.apart.is_none() {
-            self.run_shard(link, |shard| shard.receive_datagrams(datagrams));
-            return self.send_runs(link);
+            return self.run_shard(link, |shard| shard.receive_datagrams(datagrams));
         }
         self.give_orders(link);
         let mut own = Vec::with_capacity(datagrams.len());

@@ -146,6 +146,11 @@ pub enum Write {
 }
 
 impl Write {
+    /// Whether a leader waits for it before it signs.
+    pub fn is_urgent(&self) -> bool {
+        matches!(self, Self::Lead(_))
+    }
+
     /// The slot of the set, block or witness that this write keeps.
     pub fn kept_slot(&self) -> Option<Slot> {
         match self {

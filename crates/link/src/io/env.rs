@@ -50,6 +50,8 @@ pub struct Env {
     pub link_rate: Rate,
     /// The capacity that the operator declares for when the running epoch does not list the node, or 0.
     pub unlisted_link_mbit: u32,
+    /// The [length](crate::beat::length) of a busy thread's beat.
+    pub beat: Duration,
     /// How late the timers that are running now have been started; zero for any other input.
     pub lateness: Duration,
     /// Since when packets may have waited in the socket; [`Time::NEVER`] if none does.
@@ -80,6 +82,7 @@ impl Env {
             term: 0,
             spare_of: None,
             compute,
+            beat: Duration::ZERO,
             lateness: Duration::ZERO,
             unread_since: Time::NEVER,
             ticked_at: now,

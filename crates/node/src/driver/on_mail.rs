@@ -102,6 +102,7 @@ impl<H: Host> Core<H> {
             }
             Command::SendVote(to, topic, bytes, reply) => {
                 let sent = self.protocol.send_vote(now, to, topic, bytes.clone());
+                self.has_voted = true;
                 self.vote_readers.stats.note_sent(topic, sent.is_ok());
                 if sent.is_ok() && to.is_none() {
                     let from = self.protocol.env.public_key;

@@ -29,9 +29,9 @@ use crate::process;
 use crate::process::cores;
 use crate::scratch::Layout;
 
-/// With fewer cores than this for each node, a node's turns are made longer, up to
-/// `LONGEST_TURN_MS`.
-const CORES_PER_NODE: usize = 4;
+/// A core can wake this many nodes as often as they like. Each further one makes their turns this much longer, up to the last.
+const NODES_PER_CORE: usize = 2;
+const TURN_MS_PER_NODE: usize = 4;
 const LONGEST_TURN_MS: usize = 24;
 
 type Failure = Box<dyn std::error::Error + Send + Sync>;
@@ -77,8 +77,8 @@ pub fn run(folder: &Path, node: usize) -> Result<(), Failure> {
         config.clock_offset =
             Some(Box::new(move || skew_ms + steps.clock_step_ms(node, clock.now())));
     }
-    config.turn = config.turn.max(crowded_turn(&script, node));
-    if config.turn.as_millis() >= LONGEST_TURN_MS as u128 {
+    config.least_turn = crowded_turn(&script, node);
+    if config.least_turn.as_millis() >= LONGEST_TURN_MS as u128 {
         process::wake_lazily();
     }
     let has_junk = script.faults.iter().any(|it| it.kind.is_dishonest());
@@ -105,7 +105,8 @@ pub fn run(folder: &Path, node: usize) -> Result<(), Failure> {
 /// millisecond.
 fn crowded_turn(script: &Script, node: usize) -> Duration {
     let neighbours = script.world.nodes_on(script.world.host_of(node)).count();
-    Duration::from_millis((neighbours * CORES_PER_NODE / cores()).min(LONGEST_TURN_MS) as u64)
+    let further = neighbours.saturating_sub(NODES_PER_CORE * cores());
+    Duration::from_millis((further * TURN_MS_PER_NODE / cores()).min(LONGEST_TURN_MS) as u64)
 }
 
 /// Prints messages for the launcher. `notes` receives at most one message for each slot of the
