@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use kestrel_protocol::{
-    Bitmap, Body, Compute, Follow, Message, Nonce, Packet, PathKeys, Probe, RelayMapId, Report,
-    Request, Route, ShredBitmap, Status, Time, UPSTREAM_PATHS,
+    Bitmap, Body, Compute, Follow, Message, Nonce, PathKeys, Probe, RelayMapId, Report, Request,
+    Route, ShredBitmap, Status, Time, UPSTREAM_PATHS,
 };
 use kestrel_scenario::rng::Rng;
 use kestrel_scenario::scenario::FaultKind;
@@ -61,20 +61,19 @@ impl Leech {
     }
 
     /// Makes a `Follow` ask for a feed with every shred of each set.
-    pub fn alter(&mut self, now: Micros, to: usize, packet: Packet) -> Packet {
+    pub fn alter(&mut self, now: Micros, to: usize, body: Body) -> Body {
         let upstream = self.upstreams().iter().position(|&it| it == to);
-        match (&packet.body, upstream.filter(|_| self.span.contains(now))) {
+        match (&body, upstream.filter(|_| self.span.contains(now))) {
             (Body::Shred(_, shred), _) => self.sample = Some(shred.clone()),
-            (Body::Message(bytes), Some(upstream)) => {
+            (Body::Message(bytes), Some(_)) => {
                 if let Ok(Message::Follow(nonce, follow)) = Message::parse(bytes) {
                     let follow = Follow { delivery_percent: 0, ..follow };
-                    let body = Message::Follow(nonce, follow).encode();
-                    return self.keys[upstream].seal(body);
+                    return Message::Follow(nonce, follow).encode();
                 }
             }
             _ => {}
         }
-        packet
+        body
     }
 
     pub fn next_deadline(&self) -> Micros {
@@ -112,7 +111,7 @@ impl Leech {
                 spare_mbit: u16::MAX,
                 ..Status::default()
             }),
-            (3, _) => Message::Alive(nonce, 0, Some(complaint)),
+            (3, _) => Message::Alive(nonce, 0, Some(complaint), Default::default()),
             (4, _) => Message::Probe(nonce, Probe { challenge: 0, report_for: Some(running) }),
             (5, _) => {
                 Message::Request(nonce, Request::Headers { slot, set, oldest: Default::default() })

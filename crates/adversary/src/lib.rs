@@ -35,9 +35,7 @@ mod withhold;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use kestrel_protocol::{
-    Authenticator, Body, Cluster, Compute, NodeKeys, Packet, Route, ValidatorIndex,
-};
+use kestrel_protocol::{Authenticator, Body, Cluster, Compute, NodeKeys, Route, Train};
 use kestrel_scenario::rng::{self, Rng};
 use kestrel_scenario::scenario::FaultKind;
 use kestrel_scenario::script::Script;
@@ -51,8 +49,8 @@ use crate::leech::Leech;
 use crate::lie::Liar;
 use crate::mislead::Misleader;
 use crate::noise::Noise;
-pub use crate::outbox::Datagram;
 use crate::outbox::{Outbox, flipped};
+pub use crate::outbox::{Sending, Traffic};
 use crate::timetable::Timetable;
 use crate::usurp::Usurper;
 use crate::withhold::{Withholder, carried_slot};
@@ -137,36 +135,35 @@ impl Adversary {
     }
 
     /// Takes a packet that the honest node wants to send, and drops it, alters it or lets it pass.
-    pub fn pass(&mut self, now: Micros, to: usize, packet: Packet) {
-        self.outbox.note_clock(now, to, &packet.body);
-        self.noises.iter_mut().for_each(|noise| noise.remember(to, &packet, &mut self.rng));
+    pub fn pass(&mut self, now: Micros, to: usize, packet: Body) {
+        self.outbox.note_clock(now, to, &packet);
         let Some(packet) = self.mislead(now, to, packet) else { return };
         let during = |spans: &[Span]| spans.iter().any(|span| span.contains(now));
         let leads =
             |shred: &Shred| self.cluster.leader(shred.signed_header().slot).get() == self.node;
-        if self.liars.iter_mut().any(|liar| liar.replace(now, to, &packet.body, &mut self.outbox)) {
+        if self.liars.iter_mut().any(|liar| liar.replace(now, to, &packet, &mut self.outbox)) {
             return;
         }
-        if let Body::Bare(map, shred) = &packet.body
+        if let Body::Bare(map, shred) = &packet
             && let Place { slot, number, index, set } = shred.place()
             && let Some(cheat) = self.equivocators.iter_mut().find(|cheat| cheat.slot() == slot)
         {
             if Route::Tree(*map) == Route::DIRECT {
-                let shred = (set, (number, index), &packet.body);
+                let shred = (set, (number, index), &packet);
                 return cheat.pass(now, to, Route::DIRECT, shred, &mut self.outbox);
             }
             cheat.note_sent(now, Route::Tree(*map), (number, index), &mut self.outbox);
         }
-        match &packet.body {
+        match &packet {
             body if self.hoarders.iter().any(|cheat| cheat.hides(to, body)) => {}
             body if self.jammers.iter().any(|cheat| cheat.hides(body)) => {}
             body if self.timetables.iter().any(|cheat| cheat.hides(body)) => {}
             Body::Shred(route @ (Route::Tree(_) | Route::Head(_)), shred) if leads(shred) => {
                 let header = shred.signed_header();
-                let shred = (header.id(), (header.number, shred.index()), &packet.body);
+                let shred = (header.id(), (header.number, shred.index()), &packet);
                 match self.equivocators.iter_mut().find(|cheat| cheat.slot() == header.slot) {
                     Some(cheat) => cheat.pass(now, to, *route, shred, &mut self.outbox),
-                    None => self.outbox.send(to, packet),
+                    None => self.outbox.seal(to, packet),
                 }
             }
             body if self.withholders.iter().any(|it| it.withholds(now, to, body)) => {}
@@ -185,31 +182,34 @@ impl Adversary {
                     },
                 );
             }
-            _ => self.outbox.send(to, packet),
+            _ => self.outbox.seal(to, packet),
         }
     }
 
-    /// The same for a packet to a follower or an upstream.
-    pub fn pass_to_guest(&mut self, now: Micros, to: usize, packet: Packet) {
-        self.outbox.note_clock(now, to, &packet.body);
+    /// The same for a packet to a follower or an upstream. Returns what is to be sent in its place.
+    pub fn pass_to_guest(&mut self, now: Micros, to: usize, packet: Body) -> Option<Body> {
+        self.outbox.note_clock(now, to, &packet);
         let packet = self.leeches.iter_mut().fold(packet, |it, leech| leech.alter(now, to, it));
-        let is_hidden = self.withholders.iter().any(|it| it.withholds(now, to, &packet.body))
-            || self.hoarders.iter().any(|cheat| cheat.hides(to, &packet.body))
-            || self.jammers.iter().any(|cheat| cheat.hides(&packet.body))
-            || self.timetables.iter().any(|cheat| cheat.hides(&packet.body));
-        if !is_hidden {
-            self.outbox.send(to, packet);
+        let is_hidden = self.withholders.iter().any(|it| it.withholds(now, to, &packet))
+            || self.hoarders.iter().any(|cheat| cheat.hides(to, &packet))
+            || self.jammers.iter().any(|cheat| cheat.hides(&packet))
+            || self.timetables.iter().any(|cheat| cheat.hides(&packet));
+        (!is_hidden).then_some(packet)
+    }
+
+    /// Shows it the datagrams that leave, so that it can replay those for members.
+    pub fn note_sent(&mut self, train: &Train) {
+        for noise in self.noises.iter_mut().filter(|it| it.replays() && !train.to.is_guest()) {
+            train.clone().for_each(|it| noise.remember(train.to.get(), &it, &mut self.rng));
         }
     }
 
     /// What is left of `packet` once each of the node's ways of misleading leaders has had its turn.
-    fn mislead(&mut self, now: Micros, to: usize, packet: Packet) -> Option<Packet> {
-        if self.misleaders.is_empty() || !matches!(packet.body, Body::Message(_)) {
+    fn mislead(&mut self, now: Micros, to: usize, packet: Body) -> Option<Body> {
+        if self.misleaders.is_empty() || !matches!(packet, Body::Message(_)) {
             return Some(packet);
         }
-        let body =
-            self.misleaders.iter_mut().try_fold(packet.body, |it, by| by.alter(now, to, it))?;
-        Some(self.outbox.authenticator.seal(ValidatorIndex(to as u32), body))
+        self.misleaders.iter_mut().try_fold(packet, |it, by| by.alter(now, to, it))
     }
 
     /// Sends whatever is due. Calling this early is harmless.
@@ -241,7 +241,7 @@ impl Adversary {
     }
 
     /// The next datagram to put on the link, and the node that it is for.
-    pub fn poll_send(&mut self) -> Option<(usize, Datagram)> {
+    pub fn poll_send(&mut self) -> Option<(usize, Sending)> {
         self.outbox.sends.pop_front()
     }
 

@@ -62,7 +62,7 @@ impl Liar {
     pub fn replace(&mut self, now: Micros, to: usize, body: &Body, out: &mut Outbox) -> bool {
         let Body::Message(bytes) = body else { return false };
         match Message::parse(bytes) {
-            Ok(Message::Alive(_, _, None)) if now < self.span.until => {
+            Ok(Message::Alive(_, _, None, _)) if now < self.span.until => {
                 let is_rich = self.plan(now, to).is_some_and(|(plan, rank)| rank < plan.first_poor);
                 self.delayed.extend(is_rich.then(|| (now + LANDMARK_DELAY, to, body.clone())));
                 return is_rich;
@@ -73,8 +73,8 @@ impl Liar {
             }
             // A fault from slot 0 also covers the reports on which that slot is planned.
             _ if !self.span.contains(now.max(0)) => return false,
-            Ok(Message::Alive(nonce, challenge, Some(_))) => {
-                out.seal(to, Message::Alive(nonce, challenge, self.report(now)).encode())
+            Ok(Message::Alive(nonce, challenge, Some(_), own)) => {
+                out.seal(to, Message::Alive(nonce, challenge, self.report(now), own).encode())
             }
             Ok(Message::Wish(nonce, mut wish)) => {
                 wish.stripes.iter_mut().for_each(|(_, stripes)| *stripes = StripeSet::ALL);

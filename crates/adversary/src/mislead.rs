@@ -61,10 +61,13 @@ impl Misleader {
         };
         match (self.fault.kind, Message::parse(bytes)) {
             (FaultKind::Mute {}, Ok(Message::Status(_))) => None,
-            (FaultKind::Complain {}, Ok(Message::Alive(nonce, challenge, Some(true_report)))) => {
+            (
+                FaultKind::Complain {},
+                Ok(Message::Alive(nonce, challenge, Some(true_report), own)),
+            ) => {
                 let suspects = self.all_others(now);
                 let report = Report { delivery_percent: Some(0), suspects, ..true_report };
-                Some(Message::Alive(nonce, challenge, Some(report)).encode())
+                Some(Message::Alive(nonce, challenge, Some(report), own).encode())
             }
             (FaultKind::Complain {}, Ok(Message::Grant(nonce, mut grant))) => {
                 grant.report.delivery_percent = Some(0);

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use kestrel_protocol::{
-    Body, KeyPrefix, MAX_DATAGRAM_BYTES, Message, Packet, RelayMapId, Request, Route, ShredBitmap,
-    Time, ValidatorIndex, WIRE_VERSION,
+    Body, Datagram, KeyPrefix, MAX_DATAGRAM_BYTES, Message, RelayMapId, Request, Route,
+    ShredBitmap, Time, ValidatorIndex, WIRE_VERSION,
 };
 use kestrel_scenario::rng::{self, Rng};
 use kestrel_scenario::scenario::FaultKind;
@@ -12,7 +12,7 @@ use kestrel_scenario::script::{Script, ScriptedFault};
 use kestrel_scenario::time::{MILLI, Micros, NEVER, SECOND, Span};
 use kestrel_shred::{Header, SecretKey, Shred, Shredder, Slot, Unhashed};
 
-use crate::outbox::{Datagram, Outbox, flipped};
+use crate::outbox::{Outbox, Sending, Traffic, flipped};
 
 /// How many packets a replayer keeps in each of its two stores: the latest packets, and a sample of
 /// all that it ever sent.
@@ -56,11 +56,15 @@ impl Noise {
         Some(Self { script: script.clone(), node, span, pps: pps.into(), spent: 0, source })
     }
 
-    /// Remembers a packet that the honest node sent, so that it can be replayed.
-    pub fn remember(&mut self, to: usize, packet: &Packet, rng: &mut Rng) {
+    /// Remembers a datagram that the honest node sent, so that it can be replayed.
+    pub fn remember(&mut self, to: usize, packet: &Datagram, rng: &mut Rng) {
         if let Source::Replay(replay) = &mut self.source {
             replay.remember(to, packet, rng);
         }
+    }
+
+    pub fn replays(&self) -> bool {
+        matches!(self.source, Source::Replay(_))
     }
 
     pub fn tick(&mut self, now: Micros, rng: &mut Rng, out: &mut Outbox) {
@@ -87,13 +91,13 @@ impl Noise {
 #[derive(Default)]
 struct Replay {
     seen: usize,
-    latest: Vec<(usize, Packet)>,
+    latest: Vec<(usize, Datagram)>,
     /// A uniform sample of everything that the node has sent.
-    ever: Vec<(usize, Packet)>,
+    ever: Vec<(usize, Datagram)>,
 }
 
 impl Replay {
-    fn remember(&mut self, to: usize, packet: &Packet, rng: &mut Rng) {
+    fn remember(&mut self, to: usize, packet: &Datagram, rng: &mut Rng) {
         let places = [self.seen % MEMORY, rng.usize(..=self.seen)];
         for (kept, place) in [&mut self.latest, &mut self.ever].into_iter().zip(places) {
             if kept.len() < MEMORY {
@@ -105,13 +109,13 @@ impl Replay {
         self.seen += 1;
     }
 
-    /// Replays one packet. A shred gets a new MAC, and goes to `to`. A message goes unchanged to
+    /// Replays one datagram. If it has only shreds, the first gets a new MAC and goes to `to`. Any other goes unchanged to
     /// its original receiver.
     fn send(&self, to: usize, rng: &mut Rng, out: &mut Outbox) {
         let kept = if rng.bool() { &self.latest } else { &self.ever };
         match rng.choice(kept) {
-            Some((_, Packet { body: body @ (Body::Shred(..) | Body::Bare(..)), .. })) => {
-                out.seal(to, body.clone())
+            Some((_, it)) if !it.bodies().any(|body| matches!(body, Body::Message(_))) => {
+                out.seal_alone(to, it.frames[0].body.clone())
             }
             Some((to, packet)) => out.send(*to, packet.clone()),
             None => {}
@@ -132,7 +136,7 @@ impl Flood {
     fn send(&mut self, script: &Script, now: Micros, to: usize, rng: &mut Rng, out: &mut Outbox) {
         let slot = script.slot_at(now);
         let body = match rng.u8(..3) {
-            0 => return out.sends.push_back((to, junk(rng))),
+            0 => return out.sends.push_back((to, Sending::Traffic(junk(rng)))),
             // Each forgery names a different set, so no cache can spare the receiver a signature
             // check.
             1 => Body::Shred(Route::Tree(RelayMapId::DEFAULT), self.forge(script, slot, rng)),
@@ -145,11 +149,12 @@ impl Flood {
             // Half of an outsider's packets claim to come from the validator whose place it has
             // taken.
             let mut packet = out.authenticator.seal(ValidatorIndex(to as u32), body);
-            packet.tag = rng.u64(..);
-            packet.sender = if rng.bool() { packet.sender } else { KeyPrefix(rng.u64(..)) };
+            packet.head.tag = rng.u64(..);
+            packet.head.sender =
+                if rng.bool() { packet.head.sender } else { KeyPrefix(rng.u64(..)) };
             out.send(to, packet);
         } else {
-            out.seal(to, body);
+            out.seal_alone(to, body);
         }
     }
 
@@ -185,13 +190,13 @@ impl Flood {
 }
 
 /// A datagram of random bytes. Half of them start with the right wire version.
-fn junk(rng: &mut Rng) -> Datagram {
+fn junk(rng: &mut Rng) -> Traffic {
     let mut bytes = vec![0; rng.usize(1..=MAX_DATAGRAM_BYTES)];
     rng.fill(&mut bytes);
     if rng.bool() {
         bytes[0] = WIRE_VERSION;
     }
-    Datagram::Raw(bytes.into())
+    Traffic::Raw(bytes.into())
 }
 
 /// A request for as much as the protocol allows, which names a real block where it can.

@@ -4,39 +4,39 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use kestrel_protocol::{
-    Authenticator, Body, Message, Nonce, Packet, RelayMapPart, Time, ValidatorIndex,
+    Authenticator, Body, Datagram, Message, Nonce, RelayMapPart, Time, ValidatorIndex,
 };
 use kestrel_scenario::rng::Rng;
 use kestrel_scenario::time::Micros;
 use kestrel_shred::Slot;
 
-/// A datagram for the wire, which need not be a valid packet.
+/// A datagram for the wire, which need not be a valid one.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Datagram {
-    /// A well-formed packet.
-    Packet(Packet),
+pub enum Traffic {
+    /// A well-formed datagram.
+    Datagram(Datagram),
     /// Any bytes at all.
     Raw(Bytes),
 }
 
-impl Datagram {
+impl Traffic {
     /// The length of the UDP payload.
     pub fn wire_len(&self) -> usize {
         match self {
-            Self::Packet(packet) => packet.wire_len(),
+            Self::Datagram(datagram) => datagram.wire_len(),
             Self::Raw(bytes) => bytes.len(),
         }
     }
 
-    /// Whether it is [control traffic](Body::is_control), or no packet at all.
+    /// Whether it has only [control traffic](Body::is_control), or is no datagram at all.
     pub fn is_control(&self) -> bool {
         self.body().is_none_or(Body::is_control)
     }
 
-    /// What it carries, if it is a packet.
+    /// What its first frame carries, if it is well formed. Shreds come before messages.
     pub fn body(&self) -> Option<&Body> {
         match self {
-            Self::Packet(packet) => Some(&packet.body),
+            Self::Datagram(datagram) => datagram.bodies().next(),
             Self::Raw(_) => None,
         }
     }
@@ -44,16 +44,25 @@ impl Datagram {
     /// The UDP payload.
     pub fn to_bytes(&self) -> Vec<u8> {
         match self {
-            Self::Packet(packet) => packet.to_bytes(),
+            Self::Datagram(datagram) => datagram.to_bytes(),
             Self::Raw(bytes) => bytes.to_vec(),
         }
     }
 }
 
+/// What a misbehaving node wants sent.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Sending {
+    /// A packet for a member, which the honest node is to pack and number with its own.
+    Body(Body),
+    /// A datagram that is to leave as it is.
+    Traffic(Traffic),
+}
+
 /// The output that is ready for the runner, which drains it after every call.
 pub(crate) struct Outbox {
     pub authenticator: Authenticator,
-    pub sends: VecDeque<(usize, Datagram)>,
+    pub sends: VecDeque<(usize, Sending)>,
     pub cheated: VecDeque<Slot>,
     /// What the process clock of each peer showed at genesis, if the honest node asks it by that (T4).
     pub clocks: BTreeMap<usize, u64>,
@@ -79,7 +88,13 @@ impl Outbox {
         Nonce(self.clocks.get(&to).unwrap_or(&genesis.0).wrapping_add_signed(nanos))
     }
 
+    /// Sends `body` as the honest node would.
     pub fn seal(&mut self, to: usize, body: Body) {
+        self.sends.push_back((to, Sending::Body(body)));
+    }
+
+    /// Sends it in a datagram of its own, which has no number.
+    pub fn seal_alone(&mut self, to: usize, body: Body) {
         self.send(to, self.authenticator.seal(ValidatorIndex(to as u32), body));
     }
 
@@ -91,8 +106,8 @@ impl Outbox {
         }
     }
 
-    pub fn send(&mut self, to: usize, packet: Packet) {
-        self.sends.push_back((to, Datagram::Packet(packet)));
+    pub fn send(&mut self, to: usize, datagram: Datagram) {
+        self.sends.push_back((to, Sending::Traffic(Traffic::Datagram(datagram))));
     }
 }
 

@@ -1,6 +1,6 @@
 use std::collections::BTreeSet;
 
-use kestrel_protocol::{Message, Nonce, RelayMapId, Time, Uncached};
+use kestrel_protocol::{Datagram, Message, Nonce, RelayMapId, Time, Uncached, ValidatorIndex};
 use kestrel_scenario::scenario::Scenario;
 use kestrel_scenario::time::{MILLI, SECOND};
 use kestrel_shred::{CodedSet, EquivocationProof, SetId};
@@ -62,9 +62,10 @@ impl Bench {
 
     /// Has the honest node send `body` to a peer.
     fn pass(&mut self, body: Body) {
-        let packet =
-            self.adversary.outbox.authenticator.seal(ValidatorIndex(self.peer() as u32), body);
-        self.adversary.pass(MILLI, self.peer(), packet);
+        let (to, adversary) = (self.peer(), &mut self.adversary);
+        let datagram = adversary.outbox.authenticator.seal(ValidatorIndex(to as u32), body.clone());
+        adversary.noises.iter_mut().for_each(|it| it.remember(to, &datagram, &mut adversary.rng));
+        adversary.pass(MILLI, to, body);
     }
 
     fn pass_block(&mut self) {
@@ -74,11 +75,17 @@ impl Bench {
     }
 
     /// Every datagram that the adversary sends until `end`.
-    fn sent_until(&mut self, end: Micros) -> Vec<(usize, Datagram)> {
+    fn sent_until(&mut self, end: Micros) -> Vec<(usize, Traffic)> {
         while self.adversary.next_deadline() <= end {
             self.adversary.tick(self.adversary.next_deadline());
         }
-        std::iter::from_fn(|| self.adversary.poll_send()).collect()
+        let sendings = Vec::from_iter(std::iter::from_fn(|| self.adversary.poll_send()));
+        let auth = &self.adversary.outbox.authenticator;
+        let sealed = sendings.into_iter().map(|(to, sending)| match sending {
+            Sending::Body(it) => (to, Traffic::Datagram(auth.seal(ValidatorIndex(to as u32), it))),
+            Sending::Traffic(traffic) => (to, traffic),
+        });
+        sealed.collect()
     }
 
     /// The bodies of the datagrams until `end` that pass their receiver's MAC check as coming from
@@ -87,8 +94,8 @@ impl Bench {
         let key = |node| Authenticator::new(&self.cluster, self.script.test_key(node));
         let keys = Vec::from_iter((0..5).map(key));
         let sent = self.sent_until(end).into_iter().filter_map(|(to, datagram)| {
-            let packet = Packet::parse(&datagram.to_bytes()).ok()?;
-            keys[to].open(&self.cluster, Time(0), &packet).map(|_| packet.body)
+            let packet = Datagram::parse(&datagram.to_bytes()).ok()?;
+            keys[to].open(&self.cluster, Time(0), &packet).map(|_| packet.frames[0].body.clone())
         });
         sent.collect()
     }
@@ -113,8 +120,11 @@ fn an_honest_node_gets_no_wrapper() {
 fn a_withholder_answers_probes_and_sends_no_shred() {
     let mut bench = Bench::bystander("withhold");
     bench.pass_block();
-    bench.pass(Message::Alive(Nonce(1), 0, None).encode());
-    assert_eq!(bench.authentic_until(SECOND), [Message::Alive(Nonce(1), 0, None).encode()]);
+    bench.pass(Message::Alive(Nonce(1), 0, None, Default::default()).encode());
+    assert_eq!(
+        bench.authentic_until(SECOND),
+        [Message::Alive(Nonce(1), 0, None, Default::default()).encode()]
+    );
 }
 
 #[test]

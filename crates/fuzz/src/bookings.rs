@@ -179,7 +179,7 @@ impl Rig {
             }
         }
         while let Some(sent) = self.node.link_mut().poll_transmit() {
-            let Body::Message(bytes) = sent.packet.body else { continue };
+            let Body::Message(bytes) = sent.body else { continue };
             match Message::parse(&bytes).expect("a node's own messages parse") {
                 Message::Clock(_, reading, _) => self.clock = (reading, self.now),
                 Message::Book(_, book) if !self.requests.contains(&book) => {

@@ -231,7 +231,7 @@ impl Rig {
             let Some(to) = self.node.guest_address(transmit.to) else { continue };
             assert!(self.proven.contains(&to), "F1: a packet for an address that got no greeting");
             let (heard, Body::Message(bytes)) =
-                (&mut self.heard[usize::from(to.port())], transmit.packet.body)
+                (&mut self.heard[usize::from(to.port())], transmit.body)
             else {
                 continue;
             };

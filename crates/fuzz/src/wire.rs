@@ -1,9 +1,7 @@
 //! Fuzzes the parsers of what anyone can send: datagrams, messages and proofs. Each value must have
 //! exactly one encoding.
 
-use kestrel_protocol::{
-    Bitmap, Body, Greeting, MAX_DATAGRAM_BYTES, Message, Packet, RelayMap, Time,
-};
+use kestrel_protocol::{Bitmap, Body, Datagram, GREATEST_SIZE, Greeting, Message, RelayMap, Time};
 use kestrel_shred::{BareShred, EquivocationProof, Shred};
 
 use crate::cast::{self, AUTHENTICATORS, CLUSTER, STAKES};
@@ -14,14 +12,14 @@ pub fn datagram(input: &[u8]) {
     assert!(Greeting::parse(input).is_none_or(|greeting| greeting.to_bytes() == input));
     let (front, back) = input.split_at(input.len() / 2);
     let batch = [front, input, back, input];
-    let alone = batch.map(Packet::parse);
-    assert_eq!(Packet::parse_each(&batch), alone);
+    let alone = batch.map(Datagram::parse);
+    assert_eq!(Datagram::parse_each(&batch), alone);
     for (packet, bytes) in alone.into_iter().zip(batch) {
         let Ok(packet) = packet else { continue };
         assert_eq!(packet.to_bytes(), bytes);
-        assert!(packet.wire_len() <= MAX_DATAGRAM_BYTES);
+        assert!(packet.wire_len() <= GREATEST_SIZE);
         AUTHENTICATORS[0].open(&CLUSTER, Time(0), &packet);
-        match packet.body {
+        packet.into_packets().for_each(|packet| match packet.body {
             Body::Message(bytes) => message(&bytes),
             Body::Shred(_, shred) => check_shred(&shred),
             Body::Bare(map, shred) => {
@@ -29,7 +27,7 @@ pub fn datagram(input: &[u8]) {
                 let alone = BareShred::new(shred.place(), shred.payload().clone());
                 assert_eq!(alone, shred, "hashing in batches gives another digest");
             }
-        }
+        });
     }
 }
 
@@ -57,7 +55,7 @@ pub fn message(input: &[u8]) {
                 trees::check(&CLUSTER, part.slot, &map);
             }
         }
-        Message::Alive(_, _, Some(report)) => {
+        Message::Alive(_, _, Some(report), _) => {
             assert!(matches!(report.position.distance_ms(&report.position), None | Some(0)));
             assert!(report.suspects.iter().all(|rank| rank < Bitmap::LIMIT));
         }

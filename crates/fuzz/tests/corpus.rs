@@ -46,14 +46,15 @@ mod the_corpus_still_reaches {
 
     use kestrel_fuzz::Path;
     use kestrel_protocol::{
-        Body, Cluster, Counter, Message, Packet, RelayMap, ScheduleKind, ValidatorFile,
+        Body, Cluster, Counter, Datagram, Message, RelayMap, ScheduleKind, ValidatorFile,
     };
 
     use super::inputs;
 
     #[test]
     fn whole_shreds_bare_shreds_and_messages() {
-        let bodies = inputs("datagram").filter_map(|input| Some(Packet::parse(&input).ok()?.body));
+        let bodies = inputs("datagram").flat_map(|input| Datagram::parse(&input));
+        let bodies = bodies.flat_map(Datagram::into_packets).map(|it| it.body);
         let kinds = HashSet::<_>::from_iter(bodies.map(|body: Body| discriminant(&body)));
         assert_eq!(kinds.len(), 3);
     }
@@ -62,7 +63,7 @@ mod the_corpus_still_reaches {
     fn every_kind_of_message_and_a_relay_map_that_unpacks() {
         let messages = Vec::from_iter(inputs("message").flat_map(|input| Message::parse(&input)));
         assert_eq!(HashSet::<_>::from_iter(messages.iter().map(discriminant)).len(), 13);
-        assert!(messages.iter().any(|it| matches!(it, Message::Alive(_, _, Some(_)))));
+        assert!(messages.iter().any(|it| matches!(it, Message::Alive(_, _, Some(_), _))));
         assert!(messages.iter().any(|message| match message {
             Message::RelayMap(part) => RelayMap::from_parts([part], 7).is_some(),
             _ => false,

@@ -8,6 +8,7 @@
 //! | `beat` | how often a busy thread may be woken |
 //! | `schedule` | when each slot is: by the wall clock, or as consensus opens it |
 //! | `wire` | the formats of packets and messages, and the refusal of replays |
+//! | `envelope` | packing and numbering datagrams, and what the numbers show of each peer |
 //! | `cluster` | the validators, their epochs and settings, and the authentication of each hop |
 //! | `peers`, `peer_table` | what probes have shown of each peer, and what the operator is told of that |
 //! | `agreement` | whether the node's settings, epoch and clock are those of its peers |
@@ -23,6 +24,7 @@
 pub mod agreement;
 pub mod beat;
 pub mod cluster;
+pub mod envelope;
 pub mod gauge;
 pub mod io;
 mod link;

@@ -12,6 +12,7 @@ use rustc_hash::FxHashMap;
 use crate::cluster::Cluster;
 use crate::cluster::auth::{Authenticator, NodeKeys};
 use crate::cluster::epoch::ValidatorIndex;
+use crate::envelope::Train;
 use crate::gauge::Overflow;
 use crate::io::compute::Compute;
 use crate::io::counters::{Counter, Counters};
@@ -177,15 +178,29 @@ impl Link {
         self.out.counters()
     }
 
-    /// The next packet to send.
+    /// The next packet to send, which has yet to be [packed](Outputs::pack_one).
     pub fn poll_transmit(&mut self) -> Option<Transmit> {
         self.out.next_transmit()
     }
 
-    /// The next packets to send to one peer. It takes from the same queue as [`Self::poll_transmit`], and leaves
-    /// the work for each packet to whichever thread sends them.
+    /// The next packets to send to one peer. It takes from the same queue as [`Self::poll_transmit`].
     pub fn poll_parcel(&mut self) -> Option<Parcel> {
         self.out.next_parcel()
+    }
+
+    /// Packs all that is waiting, and returns the datagrams to send. A driver calls this once in a turn.
+    pub fn trains(&mut self) -> Vec<Train> {
+        while let Some(parcel) = self.poll_parcel() {
+            self.out.pack(parcel);
+        }
+        self.packed()
+    }
+
+    /// The same for only what the driver has packed itself.
+    pub fn packed(&mut self) -> Vec<Train> {
+        let mut trains = Vec::new();
+        self.out.flush(&self.env, |train| trains.push(train));
+        trains
     }
 
     /// Sends a vote to the validator `to`, or else to every other member of the running epoch (V1).
@@ -300,7 +315,10 @@ impl Link {
         bytes: &[u8],
     ) -> Result<Option<Message>, DropReason> {
         let (env, out) = (&self.env, &mut self.out);
-        let mut message = Message::parse(bytes).or(Err(DropReason::Malformed))?;
+        let mut message = Message::parse(bytes).map_err(|_| match Message::is_unknown(bytes) {
+            true => DropReason::UnknownFrame,
+            false => DropReason::Malformed,
+        })?;
         self.freshness.admit(env, out, from, &message)?;
         out.clocks.come_back(env, from, &mut message);
         if matches!(
@@ -311,8 +329,13 @@ impl Link {
             return Err(DropReason::OverBudget);
         }
         let (env, out) = (&self.env, &mut self.out);
+        if let Message::Alive(nonce, challenge, _, introduction) = message
+            && out.take_introduction(env, from, (nonce, challenge), introduction)
+        {
+            return Ok(None);
+        }
         match message {
-            Message::Alive(nonce, challenge, report)
+            Message::Alive(nonce, challenge, report, _)
                 if challenge == out.peers.gauge_challenge(from, nonce) =>
             {
                 let limit = report.filter(|_| env.is_new()).and_then(|it| it.carries.rate());

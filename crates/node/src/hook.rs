@@ -1,13 +1,13 @@
 //! Lets a test rig intercept a node's packets. A node in production has no hook.
 //!
-//! A [`Hook`] sees incoming datagrams before they are parsed, and outgoing packets before they are
-//! batched. It may forward, alter, delay or drop each one, and may send packets of its own. It does not
+//! A [`Hook`] sees incoming datagrams before they are parsed, and outgoing packets both before and after they are
+//! packed into datagrams. It may forward, alter, delay or drop each one, and may send packets of its own. It does not
 //! see incoming greetings.
 
 use std::net::SocketAddr;
 
 use bytes::Bytes;
-use kestrel_protocol::{Event, Greeting, Parcel, Time, Transmit, ValidatorIndex};
+use kestrel_protocol::{Event, Greeting, Parcel, Time, Train, Transmit, ValidatorIndex};
 
 use crate::layers::Layers;
 use crate::net::outbox::{Datagrams, Outbox};
@@ -27,6 +27,12 @@ pub trait Hook: Send {
     /// [`Self::outgoing`]. A hook that only delays or drops packets can save those copies.
     fn outgoing_parcel(&mut self, wire: &mut Wire, parcel: Parcel) {
         parcel.for_each(|transmit| self.outgoing(wire, transmit));
+    }
+
+    /// Called at the end of a turn for the datagrams into which the packets have been packed. What is lost or delayed
+    /// here has its number already, as on a real network.
+    fn outgoing_train(&mut self, wire: &mut Wire, train: Train) {
+        wire.send_train(train);
     }
 
     /// Called for each greeting that the node wants to send.
@@ -77,16 +83,19 @@ impl Wire<'_> {
         self.protocol
     }
 
-    /// Puts a packet on the network.
+    /// Has a packet packed with the others of this turn.
     pub fn send(&mut self, transmit: Transmit) {
-        let Transmit { to, packet, is_bulk } = transmit;
-        self.outbox.push(self.protocol, to, Datagrams::Packet(packet), is_bulk);
+        self.protocol.out.pack_one(transmit);
     }
 
-    /// Puts a parcel's packets on the network.
+    /// The same for a parcel's packets.
     pub fn send_parcel(&mut self, parcel: Parcel) {
-        let Parcel { to, is_bulk, .. } = parcel;
-        self.outbox.push(self.protocol, to, Datagrams::Parcel(parcel), is_bulk);
+        self.protocol.out.pack(parcel);
+    }
+
+    /// Puts datagrams on the network.
+    pub fn send_train(&mut self, train: Train) {
+        self.outbox.push(self.protocol, train.to, Datagrams::Train(train));
     }
 
     /// Puts a greeting on the network.
@@ -96,7 +105,7 @@ impl Wire<'_> {
 
     /// Puts any bytes on the network, as one datagram.
     pub fn send_raw(&mut self, to: ValidatorIndex, datagram: Bytes) {
-        self.outbox.push(self.protocol, to, Datagrams::Raw(datagram), false);
+        self.outbox.push(self.protocol, to, Datagrams::Raw(datagram));
     }
 
     /// Hands datagrams to the protocol.

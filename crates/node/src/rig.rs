@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use crossbeam_channel::{Receiver, Sender};
 use kestrel_protocol::{
-    Event, Greeting, KeeperTask, KeptLine, Parcel, Protocol, Query, Time, Transmit, TreeCompute,
-    WallOffset, Workers, Write,
+    Datagram, Event, Greeting, KeeperTask, KeptLine, Protocol, Query, Time, Train, TreeCompute,
+    ValidatorIndex, WallOffset, Workers, Write,
 };
 use kestrel_store::{Download, Reader, Store};
 use tokio::sync::watch;
@@ -61,8 +61,8 @@ pub enum Worker {
 /// What a turn of the packet thread has produced.
 #[derive(Default)]
 pub struct Turn {
-    /// The packets to send.
-    pub packets: Vec<Transmit>,
+    /// The datagrams to send, each with its receiver.
+    pub datagrams: Vec<(ValidatorIndex, Datagram)>,
     /// Every event, whether or not a client has subscribed.
     pub events: Vec<Event>,
     /// Whether the archiver's rest is to end.
@@ -88,8 +88,8 @@ impl Host for Queues {
         self.shares_key
     }
 
-    fn send(&mut self, _: Time, _: &mut Layers, parcel: Parcel) {
-        self.turn.packets.extend(parcel);
+    fn send(&mut self, _: Time, _: &mut Layers, train: Train) {
+        self.turn.datagrams.extend(std::iter::repeat(train.to).zip(train));
     }
 
     /// With no socket there are no source addresses, so a stepped node neither follows nor is followed.

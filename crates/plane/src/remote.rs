@@ -8,13 +8,14 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use kestrel_link::cluster::guests::Precedence;
+use kestrel_link::envelope::Train;
 use kestrel_link::io::counters::Counter;
 use kestrel_link::io::env::Env;
 use kestrel_link::io::port::Port;
-use kestrel_link::io::run::Parcel;
 use kestrel_link::io::shard_port::{LinkView, ShardPort, Tally};
 use kestrel_link::time::{Time, ms};
-use kestrel_link::wire::packet::{Body, Packet, Route};
+use kestrel_link::wire::datagram::Datagram;
+use kestrel_link::wire::packet::{Body, Route};
 use kestrel_link::{Link, SWEEP_PERIOD};
 
 use crate::seam::{Core, Handover, Order, Report};
@@ -41,7 +42,7 @@ pub enum Delivery {
     Order(Order),
     /// It has reached the core, and is this shard's.
     Datagram(Vec<u8>),
-    Packet(Packet),
+    Parsed(Datagram),
 }
 
 impl Delivery {
@@ -51,7 +52,7 @@ impl Delivery {
         matches!(
             self,
             Self::Datagram(_)
-                | Self::Packet(_)
+                | Self::Parsed(_)
                 | Self::Order(MapKnown(..) | Purge(_) | Take(..) | Handle(_) | Lend(_))
         )
     }
@@ -89,7 +90,7 @@ pub struct Reports {
 impl Reports {
     /// Whether the core should be woken for them. Otherwise it is enough that it hears them before its next timer.
     pub fn is_urgent(&self) -> bool {
-        self.tally.as_ref().is_some_and(|it| it.runs() > 0)
+        self.tally.as_ref().is_some_and(|it| it.errands() > 0)
             || self.reports.iter().any(|it| !matches!(it, Report::Progress(_)))
     }
 
@@ -155,7 +156,7 @@ impl Core for End {
     }
 }
 
-/// After each batch of inputs, call [`tick`](Self::tick), and drain the parcels and the reports.
+/// After each batch of inputs, call [`tick`](Self::tick), and then [`flush`](Self::flush).
 pub struct Remote {
     shard: Shard,
     end: End,
@@ -164,7 +165,7 @@ pub struct Remote {
 }
 
 impl Remote {
-    /// Unless it `sends_itself`, it gives no parcels, and the core sends for it.
+    /// Unless it `sends_itself`, it gives no datagrams, and the core sends for it.
     pub fn new(shard: Shard, link: &mut Link, sends_itself: bool) -> Self {
         let (port, env) = (ShardPort::new(link, sends_itself), link.env.clone());
         let (progress_at, sweep_at) = (env.now, env.now + SWEEP_PERIOD);
@@ -199,7 +200,7 @@ impl Remote {
             Delivery::Order(order) => shard.run(end, |turn| turn.obey(order)),
             _ if is_held_up => end.port.count(Counter::PacketQueueFull),
             Delivery::Datagram(bytes) => shard.run(end, |turn| turn.receive_datagrams(&[&bytes])),
-            Delivery::Packet(packet) => shard.run(end, |turn| turn.receive(packet)),
+            Delivery::Parsed(datagram) => shard.run(end, |turn| turn.receive(datagram)),
         }
     }
 
@@ -242,8 +243,8 @@ impl Remote {
             self.progress_at = now + PROGRESS_PERIOD;
             shard.run(end, |turn| turn.flush());
         }
-        let has_runs = end.port.tally().is_some_and(|it| it.runs() > 0);
-        (is_due || has_runs || !end.reports.is_empty()).then(|| self.take_reports())
+        let has_errands = end.port.tally().is_some_and(|it| it.errands() > 0);
+        (is_due || has_errands || !end.reports.is_empty()).then(|| self.take_reports())
     }
 
     fn take_reports(&mut self) -> Reports {
@@ -254,7 +255,7 @@ impl Remote {
             Report::Progress(_) => size_of::<Report>(),
             _ => BYTES_OF_A_REPORT,
         };
-        let of_tally = tally.as_ref().map_or(0, |it| BYTES_OF_A_REPORT * (1 + it.runs()));
+        let of_tally = tally.as_ref().map_or(0, |it| BYTES_OF_A_REPORT * (1 + it.errands()));
         let (packets, bytes) =
             (std::mem::take(packets), reports.iter().map(size).sum::<usize>() + of_tally);
         unheard.packets.fetch_add(packets, Relaxed);
@@ -262,8 +263,8 @@ impl Remote {
         Reports { reports, tally, _share: Share { of: unheard.clone(), packets, bytes } }
     }
 
-    /// The next packets to send to one peer.
-    pub fn poll_parcel(&mut self) -> Option<Parcel> {
-        self.end.port.poll_parcel()
+    /// Gives `send` the datagrams for all that it has sent since the last call.
+    pub fn flush(&mut self, send: impl FnMut(Train)) {
+        self.end.port.flush(&self.end.env, send);
     }
 }

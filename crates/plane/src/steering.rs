@@ -2,8 +2,7 @@
 
 use kestrel_link::cluster::Cluster;
 use kestrel_link::wire::class::{Class, Width};
-use kestrel_link::wire::packet::{Body, Route, UnhashedPacket};
-use kestrel_shred::Slot;
+use kestrel_link::wire::packet::{Body, Route};
 
 use crate::seam::{Order, SetKey};
 
@@ -30,21 +29,11 @@ impl Portion {
 }
 
 /// The class of the set that has a use for `body`; `None` if only the core has.
-pub fn class_of(cluster: &Cluster, body: &Body) -> Option<Class> {
+fn class_of(cluster: &Cluster, body: &Body) -> Option<Class> {
     let (slot, number) = match body {
         Body::Message(_) | Body::Shred(Route::Evidence, _) => return None,
         Body::Shred(_, shred) => (shred.signed_header().slot, shred.signed_header().number),
         Body::Bare(_, shred) => (shred.place().slot, shred.place().number),
-    };
-    Some(Class::of_set(cluster, slot, number))
-}
-
-/// The class by which a datagram is steered; `None` if it is for the core.
-pub fn class_of_datagram(cluster: &Cluster, datagram: &[u8]) -> Option<Class> {
-    let (slot, number): (Slot, _) = match UnhashedPacket::parse(datagram).ok()? {
-        UnhashedPacket::Shred { shred, .. } => (shred.place().0, shred.place().1),
-        UnhashedPacket::Bare(bare) => (bare.shred.place.slot, bare.shred.place.number),
-        UnhashedPacket::Message { .. } => return None,
     };
     Some(Class::of_set(cluster, slot, number))
 }

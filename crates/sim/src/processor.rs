@@ -1,6 +1,8 @@
 //! The packet thread of a simulated node and those that read and send for it, as clocks that work moves on.
 
-use kestrel_adversary::Datagram;
+use kestrel_adversary::Traffic;
+use kestrel_protocol::Train;
+use kestrel_shred::PAYLOAD_BYTES;
 use rustc_hash::FxHashSet;
 
 use crate::rates::{self, Nanos};
@@ -20,18 +22,32 @@ pub(crate) struct Processor {
     pub is_helped: bool,
 }
 
-/// The datagrams that a node sends together. Those of one length for one peer are a batch.
+/// The datagrams that a node sends together.
 #[derive(Default)]
 pub(crate) struct Pile {
     /// Each with its receiver, and the cost of sending it.
-    datagrams: Vec<(usize, Datagram, Nanos)>,
+    datagrams: Vec<(usize, Traffic, Nanos)>,
     batches: FxHashSet<(usize, usize)>,
 }
 
 impl Pile {
-    pub fn push(&mut self, to: usize, datagram: Datagram) {
+    /// Those of one length for one peer are a batch.
+    pub fn push(&mut self, to: usize, datagram: Traffic) {
         let begins_batch = self.batches.insert((to, datagram.wire_len()));
-        let cost = rates::SEND + if begins_batch { rates::SEND_BATCH } else { 0 };
+        self.push_in_batch(to, datagram, begins_batch);
+    }
+
+    /// A train is a batch.
+    pub fn push_train(&mut self, to: usize, train: Train) {
+        for (nth, datagram) in train.enumerate() {
+            self.push_in_batch(to, Traffic::Datagram(datagram), nth == 0);
+        }
+    }
+
+    fn push_in_batch(&mut self, to: usize, datagram: Traffic, begins_batch: bool) {
+        // A jumbo datagram is taken to cost what its shreds would singly.
+        let shreds = (datagram.wire_len() / PAYLOAD_BYTES).max(1) as Nanos;
+        let cost = rates::SEND * shreds + if begins_batch { rates::SEND_BATCH } else { 0 };
         self.datagrams.push((to, datagram, cost));
     }
 }
@@ -64,7 +80,7 @@ impl Processor {
     }
 
     /// Empties the pile, and calls `leave` with the time, the receiver and each datagram that is not dropped.
-    pub fn send(&mut self, pile: &mut Pile, mut leave: impl FnMut(Nanos, usize, Datagram)) {
+    pub fn send(&mut self, pile: &mut Pile, mut leave: impl FnMut(Nanos, usize, Traffic)) {
         let whole_cost: Nanos = pile.datagrams.iter().map(|(.., cost)| cost).sum();
         let send_threads = self.other_cores.min(rates::MOST_SEND_THREADS);
         let own_time = if self.is_helped { rates::HAND_OVER } else { rates::OWN_SENDING };
@@ -90,7 +106,7 @@ mod tests {
     fn sent(cores: usize, peers: usize) -> (Nanos, Nanos) {
         let (mut processor, mut pile, mut last) =
             (Processor::new(0, cores, 1.0), Pile::default(), 0);
-        (0..1_600).for_each(|nth| pile.push(nth % peers, Datagram::Raw(vec![0; 100].into())));
+        (0..1_600).for_each(|nth| pile.push(nth % peers, Traffic::Raw(vec![0; 100].into())));
         processor.send(&mut pile, |at, _, _| last = at);
         (processor.thread, last)
     }

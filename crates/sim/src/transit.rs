@@ -8,7 +8,7 @@
 use std::collections::VecDeque;
 use std::sync::Mutex;
 
-use kestrel_adversary::Datagram;
+use kestrel_adversary::Traffic;
 use kestrel_scenario::time::{Micros, NEVER};
 
 use crate::context::STEP;
@@ -23,7 +23,7 @@ pub(crate) struct InFlight {
     pub from: u16,
     pub to: u16,
     pub len: u16,
-    pub datagram: Datagram,
+    pub datagram: Traffic,
 }
 
 /// The packets that other shards have sent to one shard, in no particular order. It is emptied at

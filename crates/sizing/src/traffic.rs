@@ -5,7 +5,7 @@
 
 use kestrel_protocol::duty::ONE;
 use kestrel_protocol::forecast::{Forecast, USABLE_SHARE, lap_for, led_lanes};
-use kestrel_protocol::{Cluster, ENVELOPE_BYTES, MAX_BLOCK_BYTES};
+use kestrel_protocol::{Cluster, MAX_BLOCK_BYTES, SHRED_ENVELOPE_BYTES};
 use kestrel_scenario::link::OVERHEAD_BYTES;
 use kestrel_shred::{BareShred, PublicKey, Shred, Slot};
 use serde::Serialize;
@@ -80,7 +80,8 @@ impl Stream {
         {
             let [whole, bare] =
                 [Shred::len_in_set_of(sets.shape.total()), BareShred::BYTES].map(|bytes| {
-                    ((sets.count * per_set + tail) * (bytes + ENVELOPE_BYTES + overhead)) as f64
+                    ((sets.count * per_set + tail) * (bytes + SHRED_ENVELOPE_BYTES + overhead))
+                        as f64
                 });
             stream.whole += whole;
             stream.to_leaf += sets.whole_share * whole + (1.0 - sets.whole_share) * bare;
@@ -165,7 +166,8 @@ impl Traffic {
 fn outage_bytes(cluster: &Cluster, forecast: &Forecast, down: f64) -> f64 {
     let is_sent = down > 0.0 && cluster.settings().later_waves;
     let bytes = forecast.sets.iter().filter(|_| is_sent).map(|sets| {
-        let packet = Shred::len_in_set_of(sets.shape.total()) + ENVELOPE_BYTES + OVERHEAD_BYTES;
+        let packet =
+            Shred::len_in_set_of(sets.shape.total()) + SHRED_ENVELOPE_BYTES + OVERHEAD_BYTES;
         sets.count * lap_for(sets.shape, down) * packet
     });
     bytes.sum::<usize>() as f64

@@ -20,14 +20,13 @@ impl Bench {
     }
 
     pub(super) fn pass_to(&mut self, now: Micros, to: usize, body: Body) {
-        let packet = self.adversary.outbox.authenticator.seal(ValidatorIndex(to as u32), body);
-        self.adversary.pass(now, to, packet);
+        self.adversary.pass(now, to, body);
     }
 
     pub(super) fn bodies_until(&mut self, end: Micros) -> Vec<(usize, Body)> {
         let body = |(to, datagram)| match datagram {
-            Datagram::Packet(packet) => (to, packet.body),
-            Datagram::Raw(_) => panic!("only a flood sends junk"),
+            Traffic::Datagram(it) => (to, it.frames[0].body.clone()),
+            Traffic::Raw(_) => panic!("only a flood sends junk"),
         };
         self.sent_until(end).into_iter().map(body).collect()
     }
@@ -74,13 +73,13 @@ fn a_liar_accuses_exactly_the_honest_and_acknowledges_nothing_while_its_fault_la
     };
     let blocks = vec![BlockStatus::Done(Slot(0)..Slot(1))];
     let status = Message::Status(Status { blocks, ..Status::default() });
-    let answer = Message::Alive(Nonce(1), 7, Some(truth));
+    let answer = Message::Alive(Nonce(1), 7, Some(truth), Default::default());
     assert_eq!(
         [bench.says(MILLI, &answer), bench.says(MILLI, &status)],
         [answer.clone(), status.clone()]
     );
 
-    let Message::Alive(Nonce(1), 7, Some(lie)) = bench.says(SECOND, &answer) else { panic!() };
+    let Message::Alive(Nonce(1), 7, Some(lie), _) = bench.says(SECOND, &answer) else { panic!() };
     assert_eq!(lie.delivery_percent, Some(100));
     for (rank, member) in bench.cluster.epoch(Slot(0)).members().iter().enumerate() {
         assert_ne!(lie.suspects.contains(rank), bench.script.faults[0].picks(member.index.get()));
@@ -92,7 +91,7 @@ fn a_liar_accuses_exactly_the_honest_and_acknowledges_nothing_while_its_fault_la
 #[test]
 fn a_lying_landmark_answers_the_rich_late_and_the_poor_at_once() {
     let mut bench = Bench::liar();
-    let answer = Message::Alive(Nonce(1), 7, None).encode();
+    let answer = Message::Alive(Nonce(1), 7, None, Default::default()).encode();
     let (rich, poor) = (usize::from(bench.node == 0), 299);
     [rich, poor].into_iter().for_each(|to| bench.pass_to(0, to, answer.clone()));
     assert_eq!(bench.bodies_until(LANDMARK_DELAY - 1), [(poor, answer.clone())]);

@@ -38,7 +38,7 @@ fn shreds_to(bench: &mut Bench, to: usize, slot: u64, end: Micros) -> Vec<(Route
 }
 
 fn alive(report: Option<Report>) -> Message {
-    Message::Alive(Nonce::at(Time(0)), 7, report)
+    Message::Alive(Nonce::at(Time(0)), 7, report, Default::default())
 }
 
 #[test]

@@ -30,12 +30,14 @@ impl Broadcast {
                 out.answer_probe(env, from, nonce, challenge, report);
             }
             // The table of peers would take such an answer for one to its own probes, and go without a report.
-            Message::Alive(nonce, challenge, None) if self.partners.circle.awaits(from, nonce) => {
+            Message::Alive(nonce, challenge, None, _)
+                if self.partners.circle.awaits(from, nonce) =>
+            {
                 let is_genuine = out.peers.confirm(env.now, from, (nonce, challenge));
                 is_genuine.then_some(()).ok_or(DropReason::Unsolicited)?;
                 self.partners.note_answer(env.now, from, nonce);
             }
-            Message::Alive(nonce, challenge, report) => {
+            Message::Alive(nonce, challenge, report, _) => {
                 let has_stake =
                     env.cluster.epoch_at(env.now).member(from).is_some_and(|it| it.stake > 0);
                 let is_genuine =

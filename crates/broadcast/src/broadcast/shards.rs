@@ -11,8 +11,8 @@ use kestrel_link::io::port::Port;
 use kestrel_link::io::shard_port::LinkView;
 use kestrel_link::time::{Time, ms};
 use kestrel_link::wire::class::{Class, Width};
-use kestrel_link::wire::packet::Packet;
-use kestrel_plane::steering::{Addressee, class_of, class_of_datagram};
+use kestrel_link::wire::datagram::Datagram;
+use kestrel_plane::steering::Addressee;
 use kestrel_plane::{Core, Delivery, Order, Remote, Report, Reports, Shard, Turn, View};
 
 use crate::broadcast::Broadcast;
@@ -110,6 +110,7 @@ impl Broadcast {
     pub fn split(&mut self, link: &mut Link, width: Width, send_themselves: bool) -> Vec<Remote> {
         assert!(self.apart.is_none(), "the sets have been given away already");
         self.give_orders(link);
+        link.out.lines.set_width(width);
         let queues = std::iter::repeat_with(Vec::new).take(width.get()).collect();
         self.apart = Some(Apart { width, link_view: LinkView::of(link), queues }.into());
         let shards = self.shard.as_mut().expect("no turn is under way").split(width);
@@ -165,7 +166,7 @@ impl Broadcast {
         self.give_orders(link);
         let mut own = Vec::with_capacity(datagrams.len());
         for &datagram in datagrams {
-            match class_of_datagram(&link.env.cluster, datagram).zip(self.apart.as_mut()) {
+            match Class::of_shreds_in(datagram).zip(self.apart.as_mut()) {
                 Some((class, apart)) => apart.send(class, Delivery::Datagram(datagram.into())),
                 None => own.push(datagram),
             }
@@ -174,14 +175,14 @@ impl Broadcast {
         self.step_shards(link);
     }
 
-    /// Takes one packet that has already been parsed. It goes the same way as its datagram would.
-    pub fn receive(&mut self, link: &mut Link, packet: Packet) {
+    /// Takes one datagram that has already been parsed. It goes the same way as its bytes would.
+    pub fn receive(&mut self, link: &mut Link, datagram: Datagram) {
         if let Some(apart) = &mut self.apart
-            && let Some(class) = class_of(&link.env.cluster, &packet.body)
+            && datagram.head.class != Class::MESSAGES
         {
-            apart.send(class, Delivery::Packet(packet));
+            apart.send(datagram.head.class, Delivery::Parsed(datagram));
         } else {
-            self.run_shard(link, |shard| shard.receive(packet));
+            self.run_shard(link, |shard| shard.receive(datagram));
         }
         self.step_shards(link);
     }

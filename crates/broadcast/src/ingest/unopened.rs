@@ -7,6 +7,7 @@
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::hash::BuildHasher;
 use std::ops::RangeInclusive;
 
 use kestrel_link::cluster::epoch::ValidatorIndex;
@@ -14,6 +15,7 @@ use kestrel_link::io::env::Env;
 use kestrel_link::time::Time;
 use kestrel_link::wire::packet::{Body, Packet, Route};
 use kestrel_shred::{PAYLOAD_BYTES, SetId, Slot};
+use rustc_hash::FxBuildHasher;
 use rustc_hash::FxHashMap;
 
 /// There is room for this many packets for each data shred of each lane's largest block, which covers all
@@ -61,7 +63,12 @@ impl Unopened {
         slot: Slot,
         packet: Packet,
     ) -> bool {
-        let (arrival, tag) = (self.arrivals, packet.tag);
+        let tag = match &packet.body {
+            // Only its own sender's messages can collide with it.
+            Body::Message(bytes) => FxBuildHasher.hash_one(bytes),
+            _ => packet.tag,
+        };
+        let arrival = self.arrivals;
         let Entry::Vacant(place) = self.packets.entry((slot, from, tag)) else {
             return true;
         };

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use kestrel_protocol::{
-    Authenticator, Body, Counter, ENVELOPE_BYTES, NodeKeys, Packet, RelayMapId, ValidatorIndex,
+    Authenticator, Body, Counter, Datagram, NodeKeys, RelayMapId, SHRED_ENVELOPE_BYTES,
+    ValidatorIndex,
 };
 use kestrel_shred::{BareShred, BlockRef, CodedSet, Header, Place, SetId, Slot};
 
@@ -73,12 +74,12 @@ fn most_shreds_travel_their_last_hop_bare_and_no_others_do() {
 fn the_mac_of_a_bare_shred_covers_every_byte_of_it_and_so_the_whole_set_id() {
     let scene = Scene::new();
     let datagram = scene.datagram(2, scene.bare(0, 1));
-    assert_eq!(datagram.len(), ENVELOPE_BYTES + BareShred::BYTES);
+    assert_eq!(datagram.len(), SHRED_ENVELOPE_BYTES + BareShred::BYTES);
     let id = scene.sets[0].header().id();
     assert!(datagram.windows(32).any(|window| window == id.0));
     let is_authentic = |datagram: &[u8]| {
         let (net, auth) = (&scene.net, scene.net.authenticator(VICTIM.get()));
-        Packet::parse(datagram).is_ok_and(|it| auth.open(&net.cluster, net.now, &it).is_some())
+        Datagram::parse(datagram).is_ok_and(|it| auth.open(&net.cluster, net.now, &it).is_some())
     };
     assert!(is_authentic(&datagram));
     for (at, bit) in (0..datagram.len()).flat_map(|at| [(at, 1), (at, 0x80)]) {

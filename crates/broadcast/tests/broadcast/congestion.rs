@@ -137,14 +137,14 @@ fn a_stall_of_every_machine_makes_no_small_block_fail() {
 fn with_false_reports(liars: Range<usize>) -> (u128, u64, u64) {
     let mut net = Net::new(with_links(20, 1000));
     net.meddler = Box::new(move |from, _, body| match message(&body) {
-        Some(Message::Alive(nonce, challenge, Some(report))) if liars.contains(&from) => {
+        Some(Message::Alive(nonce, challenge, Some(report), _)) if liars.contains(&from) => {
             let report = Report {
                 carries: RateCode::of_mbit(20),
                 is_full: true,
                 has_overflowed: true,
                 ..report
             };
-            Some(Message::Alive(nonce, challenge, Some(report)).encode())
+            Some(Message::Alive(nonce, challenge, Some(report), Default::default()).encode())
         }
         _ => Some(body),
     });

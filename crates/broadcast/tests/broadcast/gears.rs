@@ -46,9 +46,9 @@ fn gear(net: &mut Net, slot: u64) -> (bool, u16) {
 
 fn complain(net: &mut Net, complainers: Range<usize>) {
     net.meddler = Box::new(move |from, _, body| match message(&body) {
-        Some(Message::Alive(nonce, challenge, Some(report))) if complainers.contains(&from) => {
+        Some(Message::Alive(nonce, challenge, Some(report), _)) if complainers.contains(&from) => {
             let report = Report { delivery_percent: Some(0), ..report };
-            Some(Message::Alive(nonce, challenge, Some(report)).encode())
+            Some(Message::Alive(nonce, challenge, Some(report), Default::default()).encode())
         }
         _ => Some(body),
     });

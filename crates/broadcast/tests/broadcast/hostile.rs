@@ -51,8 +51,8 @@ fn strangers_reflections_and_alterations_fail_before_any_signature_check() {
     let stranger = Authenticator::new(&larger, key(3));
     let honest = net.authenticator(0).seal(ValidatorIndex(1), by_tree(&set, 0));
     let (mut reflected, mut rerouted) = (honest.clone(), honest.clone());
-    reflected.sender = (&key(1).public()).into();
-    rerouted.body = Body::Shred(Route::Evidence, set.shred(0).into());
+    reflected.head.sender = (&key(1).public()).into();
+    rerouted.frames[0].body = Body::Shred(Route::Evidence, set.shred(0).into());
     let checks =
         |net: &Net| net.nodes.iter().map(|n| n.count(Counter::SignatureChecks)).sum::<u64>();
     let before = checks(&net);

@@ -306,9 +306,11 @@ fn a_few_near_members_that_never_acknowledge_do_not_cost_distant_nodes_their_lat
         net.distance = |a, b| if (a < DISTANT.start) == (b < DISTANT.start) { 5 } else { 90 };
         let suspects = Bitmap::from_iter(DISTANT.map(|node| rank(&net, node)));
         net.meddler = Box::new(move |from, _, body| match message(&body) {
-            Some(Message::Alive(nonce, challenge, Some(report))) if WITHHOLDERS.contains(&from) => {
+            Some(Message::Alive(nonce, challenge, Some(report), _))
+                if WITHHOLDERS.contains(&from) =>
+            {
                 let report = Report { suspects: suspects.clone(), ..report };
-                Some(Message::Alive(nonce, challenge, Some(report)).encode())
+                Some(Message::Alive(nonce, challenge, Some(report), Default::default()).encode())
             }
             Some(Message::Status(_)) if NEAR.contains(&from) && !near_ones_acknowledge => None,
             None if WITHHOLDERS.contains(&from) && wave_shred(&body).is_some() => None,

@@ -105,7 +105,7 @@ fn a_small_block_under_an_announced_map_is_held_against_no_relay() {
     }
     let (.., sent) = publish(&mut net, 17, 0);
     let reports = Vec::from_iter(sent.iter().filter_map(|it| match message(&it.body)? {
-        Message::Alive(.., report) => report,
+        Message::Alive(.., report, _) => report,
         _ => None,
     }));
     assert!(!reports.is_empty() && reports.iter().all(|it| it.delivery_percent.is_none()));

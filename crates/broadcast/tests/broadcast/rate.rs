@@ -228,9 +228,9 @@ fn one_follower_that_complains_in_a_small_zone_does_not_have_every_shred_sent_to
         let mut net = Net::new(file((0..140).map(|node| u64::from(node != FOLLOWER))));
         net.distance = |a, b| if (a < SMALL_CITY) == (b < SMALL_CITY) { 3 } else { 30 };
         net.meddler = Box::new(move |from, _, body| match message(&body) {
-            Some(Message::Alive(nonce, challenge, Some(report))) if from == FOLLOWER => {
+            Some(Message::Alive(nonce, challenge, Some(report), _)) if from == FOLLOWER => {
                 let report = Report { delivery_percent: follower_complains.then_some(0), ..report };
-                Some(Message::Alive(nonce, challenge, Some(report)).encode())
+                Some(Message::Alive(nonce, challenge, Some(report), Default::default()).encode())
             }
             _ => Some(body),
         });

@@ -28,7 +28,7 @@ fn a_queue_does_not_move_a_nodes_position() {
         net.run(2000);
         let sent = net.recorded().into_iter().rev().filter(|it| it.from == 1);
         let mut reports = sent.filter_map(|it| match message(&it.body)? {
-            Message::Alive(_, _, report) => report,
+            Message::Alive(_, _, report, _) => report,
             _ => None,
         });
         reports.next().unwrap().position

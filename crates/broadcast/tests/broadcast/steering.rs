@@ -144,9 +144,9 @@ fn heads_that_answer_probes_late_do_not_hold_up_everyones_later_waves() {
         net.distance = distance;
         net.meddler = Box::new(|from, to, body| match message(&body) {
             // The threat model grants the attackers the safe gear.
-            Some(Message::Alive(nonce, challenge, Some(report))) if from >= 70 => {
+            Some(Message::Alive(nonce, challenge, Some(report), _)) if from >= 70 => {
                 let report = Report { delivery_percent: Some(0), ..report };
-                Some(Message::Alive(nonce, challenge, Some(report)).encode())
+                Some(Message::Alive(nonce, challenge, Some(report), Default::default()).encode())
             }
             _ => (to != STARVED || first_wave_shred(&body).is_none()).then_some(body),
         });

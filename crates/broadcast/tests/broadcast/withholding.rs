@@ -16,9 +16,9 @@ fn accuse(net: &mut Net, liars: Range<usize>, accused: Range<usize>) {
     let suspects = Bitmap::from_iter(accused.map(|node| rank(net, node)));
     let mut meddler = std::mem::replace(&mut net.meddler, Box::new(|_, _, _| None));
     net.meddler = Box::new(move |from, to, body: Body| match message(&body) {
-        Some(Message::Alive(nonce, challenge, Some(report))) if liars.contains(&from) => {
+        Some(Message::Alive(nonce, challenge, Some(report), _)) if liars.contains(&from) => {
             let report = Report { suspects: suspects.clone(), ..report };
-            Some(Message::Alive(nonce, challenge, Some(report)).encode())
+            Some(Message::Alive(nonce, challenge, Some(report), Default::default()).encode())
         }
         _ => meddler(from, to, body),
     });

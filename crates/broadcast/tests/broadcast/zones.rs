@@ -80,8 +80,10 @@ fn a_position_that_has_only_hostile_landmarks_does_not_draw_all_cities_into_one_
     let position =
         Position::new(landmarks.iter().map(|it| HOSTILE.contains(&it.get()).then_some(ms(203))));
     net.meddler = Box::new(move |from, _, body| match message(&body) {
-        Some(Message::Alive(nonce, challenge, Some(report))) if HOSTILE.contains(&from) => {
-            Some(Message::Alive(nonce, challenge, Some(Report { position, ..report })).encode())
+        Some(Message::Alive(nonce, challenge, Some(report), own)) if HOSTILE.contains(&from) => {
+            Some(
+                Message::Alive(nonce, challenge, Some(Report { position, ..report }), own).encode(),
+            )
         }
         _ => Some(body),
     });

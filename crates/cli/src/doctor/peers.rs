@@ -17,7 +17,7 @@ use kestrel_node::{
     Config, address_advice, bind_for, default_bind, ip_version_advice, other_format_advice,
 };
 use kestrel_protocol::{
-    Authenticator, Batching, Body, Cluster, Member, Message, NodeKeys, Nonce, Packet, PathCheck,
+    Authenticator, Batching, Body, Cluster, Datagram, Member, Message, NodeKeys, Nonce, PathCheck,
     PathReport, PathWidth, ProcessId, Time, ValidatorIndex,
 };
 use tokio::io::Interest;
@@ -251,11 +251,11 @@ impl Prober<'_> {
     fn send_as_batch(&self, peer: &Member, messages: &[Message]) -> bool {
         let packets =
             Vec::from_iter(messages.iter().map(|it| self.auth.seal(peer.index, it.encode())));
-        let bytes = &Vec::from_iter(packets.iter().flat_map(Packet::to_bytes));
+        let bytes = &Vec::from_iter(packets.iter().flat_map(Datagram::to_bytes));
         let (to, from) = (self.batched.route(peer.address), None);
         self.batched.has_gso()
             && packets.len() > 1
-            && packets.iter().all(|it| it.body.batching() == Batching::OnTrial)
+            && packets.iter().all(|it| it.frames[0].body.batching() == Batching::OnTrial)
             && self
                 .batched
                 .send(&[GsoBatch { to, from, bytes, datagram_len: packets[0].wire_len() }])
@@ -287,12 +287,16 @@ impl Prober<'_> {
                     && self.peers.iter().any(|peer| peer.address == from)
                 {
                     self.other_format = Some((from, datagram[0]));
-                } else if let Ok(packet) = Packet::parse(&datagram)
-                    && let Some(from) = self.auth.open(self.cluster, now(), &packet)
-                    && let Body::Message(message) = &packet.body
-                    && let Ok(message) = Message::parse(message)
+                } else if let Ok(datagram) = Datagram::parse(&datagram)
+                    && let Some(from) = self.auth.open(self.cluster, now(), &datagram)
                 {
-                    self.note(from, message).await;
+                    for packet in datagram.into_packets() {
+                        if let Body::Message(message) = &packet.body
+                            && let Ok(message) = Message::parse(message)
+                        {
+                            self.note(from, message).await;
+                        }
+                    }
                 }
             }
         }

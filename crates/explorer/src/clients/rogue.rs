@@ -3,7 +3,9 @@
 
 use std::rc::Rc;
 
-use kestrel_protocol::{Body, Message, Nonce, Packet, RelayMapId, Request, Route, ValidatorIndex};
+use kestrel_protocol::{
+    Body, Datagram, Message, Nonce, RelayMapId, Request, Route, ValidatorIndex,
+};
 use kestrel_shred::{CodedSet, SetId, Shred, Slot};
 
 use crate::clients::proposals::{choose_parent, new_bytes, propose};
@@ -30,7 +32,8 @@ pub async fn run(world: Rc<World>) {
             continue;
         }
         for (from, datagram) in arrived {
-            hear(&world, from, Packet::parse(&datagram).expect("a node sent it").body);
+            let packets = Datagram::parse(&datagram).expect("a node sent it").into_packets();
+            packets.for_each(|packet| hear(&world, from, packet.body));
         }
         let places = plan.lanes.iter().filter_map(|lane| world.place(lane));
         for current in places.filter(|_| world.mishap(0.01)) {

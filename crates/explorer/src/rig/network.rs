@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use fastrand::Rng;
-use kestrel_protocol::{Packet, Time};
+use kestrel_protocol::Time;
 
 use crate::plan::ms;
 
@@ -23,7 +23,14 @@ impl Network {
         Self { arrivals: vec![BTreeMap::new(); members], loss: vec![0.0; members], sent: 0 }
     }
 
-    pub fn send(&mut self, rng: &mut Rng, now: Time, from: usize, to: usize, packet: &Packet) {
+    pub fn send(
+        &mut self,
+        rng: &mut Rng,
+        now: Time,
+        from: usize,
+        to: usize,
+        packet: &kestrel_protocol::Datagram,
+    ) {
         self.sent += 1;
         if rng.f64() >= self.loss[from].max(self.loss[to]) {
             let delay = ms(4 + 3 * from.abs_diff(to) as u64 + 4 * u64::from(rng.u8(..8) == 0));

@@ -1046,6 +1046,6 @@ impl Process {
         if now >= self.scrub_at {
             self.scrub_at = now + node.scrub();
         }
-        Vec::from_iter(turn.packets.iter().map(|it| (it.to.get(), it.packet.to_bytes())))
+        Vec::from_iter(turn.datagrams.iter().map(|(to, it)| (to.get(), it.to_bytes())))
     }
 }

@@ -243,6 +243,6 @@ impl Process {
         while let Some(event) = self.events.as_mut().and_then(|it| it.next().now_or_never()) {
             event.unwrap();
         }
-        Vec::from_iter(turn.packets.iter().map(|it| (it.to.get(), it.packet.to_bytes())))
+        Vec::from_iter(turn.datagrams.iter().map(|(to, it)| (to.get(), it.to_bytes())))
     }
 }

@@ -232,6 +232,6 @@ impl Process {
             node.work(Worker::ServeArchived);
             self.serves_at = now + CALL * (archive.shelf().gets - gets) as u32;
         }
-        Vec::from_iter(turn.packets.iter().map(|it| (it.to.get(), it.packet.to_bytes())))
+        Vec::from_iter(turn.datagrams.iter().map(|(to, it)| (to.get(), it.to_bytes())))
     }
 }

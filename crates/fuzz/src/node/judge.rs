@@ -173,10 +173,10 @@ impl Judge {
         self.requested.push(header);
     }
 
-    pub fn sent(&mut self, now: Time, Transmit { to, packet, .. }: &Transmit) {
-        assert!(packet.wire_len() <= MAX_DATAGRAM_BYTES);
-        assert_ne!(*to, ValidatorIndex(0), "sent to itself: {packet:?}");
-        let (header, index, route) = match &packet.body {
+    pub fn sent(&mut self, now: Time, Transmit { to, body, .. }: &Transmit) {
+        assert!(body.wire_len() <= MAX_DATAGRAM_BYTES);
+        assert_ne!(*to, ValidatorIndex(0), "sent to itself: {body:?}");
+        let (header, index, route) = match body {
             Body::Shred(route, shred) => (*shred.signed_header(), shred.index(), *route),
             Body::Bare(map, shred) => {
                 (self.header_of(shred), shred.place().index, Route::Tree(*map))

@@ -303,9 +303,14 @@ impl Question {
 impl Reply {
     fn answer_probe(self, nonce: Nonce, probe: &Probe) -> Message {
         let Self::Alive { knows_challenge, report } = self else {
-            return Message::Alive(nonce, probe.challenge, None);
+            return Message::Alive(nonce, probe.challenge, None, Default::default());
         };
-        Message::Alive(nonce, probe.challenge ^ u64::from(!knows_challenge), Some(report.into()))
+        Message::Alive(
+            nonce,
+            probe.challenge ^ u64::from(!knows_challenge),
+            Some(report.into()),
+            Default::default(),
+        )
     }
 
     fn to(self, rig: &Rig, request: &Message) -> Vec<Body> {

@@ -197,7 +197,7 @@ impl Rig {
         let transmits = std::iter::from_fn(|| self.node.poll_transmit());
         let taken = transmits.map(|transmit| {
             self.judge.sent(self.now, &transmit);
-            if let Body::Message(bytes) = transmit.packet.body {
+            if let Body::Message(bytes) = transmit.body {
                 let message = Message::parse(&bytes).expect("a node's own messages parse");
                 if matches!(message, Message::Request(..) | Message::Probe(..) | Message::Wish(..))
                 {

@@ -1,7 +1,7 @@
-//! Hop authentication: each packet carries a MAC under a key that only its two ends know (I1).
+//! Hop authentication: each datagram and each shred in it carries a MAC under a key that only its two ends know (I1).
 //!
-//! The MAC has no nonce, so there is no nonce that a restart could repeat. A replayed packet is
-//! therefore authentic, and every handler must be safe against seeing a packet again.
+//! A replayed datagram is authentic, and its number does not always show it up (W4). So every handler must be safe against
+//! seeing a packet again.
 
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
@@ -13,8 +13,9 @@ use crate::cluster::Cluster;
 use crate::cluster::epoch::ValidatorIndex;
 use crate::cluster::guests::{Guests, Precedence};
 pub use crate::cluster::path_keys::PathKeys;
-use crate::cluster::path_keys::{Sealer, mac, tag};
+use crate::cluster::path_keys::{Sealer, mac, shred_tag};
 use crate::time::Time;
+use crate::wire::datagram::{Datagram, Enveloped, Frame};
 use crate::wire::greeting::{Greeting, GreetingStep};
 use crate::wire::moves::Move;
 use crate::wire::packet::{Body, GREETING, KeyPrefix, Packet, PairKey};
@@ -140,17 +141,22 @@ impl Authenticator {
         });
     }
 
-    /// The packet that carries `body` to `to`.
+    /// The datagram that carries `body` alone to `to`. It has no number, and so moves no measurement (W6).
     ///
     /// # Panics
     /// If `to` is neither a member nor a guest.
-    pub fn seal(&self, to: ValidatorIndex, body: Body) -> Packet {
+    pub fn seal(&self, to: ValidatorIndex, body: Body) -> Datagram {
         self.sealer(to).seal(body)
     }
 
     /// The key that this node shares with a validator.
     pub(crate) fn pair_key(&self, peer: ValidatorIndex) -> &PairKey {
         &self.keys[peer.get()]
+    }
+
+    /// Gives `datagram`, which is for `to`, the tag that fits its head and its frames as they are. That is for test rigs.
+    pub fn reseal(&self, to: ValidatorIndex, datagram: Datagram) -> Datagram {
+        self.sealer(to).seal_head(datagram)
     }
 
     pub(crate) fn sealer(&self, to: ValidatorIndex) -> Sealer {
@@ -160,18 +166,62 @@ impl Authenticator {
         Sealer { key: self.keys[to.get()].clone(), sender: self.prefix }
     }
 
-    /// The member of `cluster`, or else the guest, that sealed `packet` for this node; `None` if the
-    /// packet is not authentic.
-    pub fn open(&self, cluster: &Cluster, now: Time, packet: &Packet) -> Option<ValidatorIndex> {
-        let from = match cluster.senders(packet.sender) {
-            _ if packet.sender == self.prefix => None,
+    /// The member of `cluster`, or else the guest, that sealed all of `datagram` for this node.
+    pub fn open(
+        &self,
+        cluster: &Cluster,
+        now: Time,
+        datagram: &Datagram,
+    ) -> Option<ValidatorIndex> {
+        let head = datagram.head;
+        self.find(cluster, now, (head.sender, head.tag), |key| {
+            let fits = |it: &Frame| shred_tag(key, head.sender, &it.body).unwrap_or(0) == it.tag;
+            datagram.tag_under(key) == head.tag && datagram.frames.iter().all(fits)
+        })
+    }
+
+    /// The same for its head and its messages, which takes no hashing of shreds.
+    #[inline]
+    pub fn open_head(
+        &self,
+        cluster: &Cluster,
+        now: Time,
+        datagram: &impl Enveloped,
+    ) -> Option<ValidatorIndex> {
+        let head = datagram.head();
+        self.find(cluster, now, (head.sender, head.tag), |key| datagram.tag_under(key) == head.tag)
+    }
+
+    /// The same for one shred. It is `None` for a message.
+    pub fn open_shred(
+        &self,
+        cluster: &Cluster,
+        now: Time,
+        packet: &Packet,
+    ) -> Option<ValidatorIndex> {
+        let fits = |key: &PairKey| shred_tag(key, packet.sender, &packet.body) == Some(packet.tag);
+        self.find(cluster, now, (packet.sender, packet.tag), fits)
+    }
+
+    /// The peer that goes by `sender`, and whose key `fits` a `tag`.
+    #[inline]
+    fn find(
+        &self,
+        cluster: &Cluster,
+        now: Time,
+        (sender, tag): (KeyPrefix, u64),
+        fits: impl Fn(&PairKey) -> bool,
+    ) -> Option<ValidatorIndex> {
+        let sealed_it = |member: &ValidatorIndex| self.keys.get(member.get()).is_some_and(&fits);
+        let from = match cluster.senders(sender) {
+            _ if sender == self.prefix => None,
             [] => None,
-            &[only] => self.is_sealed_by(only, packet).then_some(only),
-            namesakes => self.find_sealer(namesakes, packet),
+            &[only] => Some(only).filter(sealed_it),
+            namesakes => self.find_sealer(namesakes, (sender, tag), sealed_it),
         };
         from.filter(|&from| cluster.hears(from, now)).or_else(|| {
-            let (index, guest) = self.guests.find(packet.sender)?;
-            (packet.tag == tag(&guest.path_keys.key, packet.sender, &packet.body)).then_some(index)
+            let (index, guest) = self.guests.find(sender)?;
+            fits(&guest.path_keys.key).then_some(index)
         })
     }
 
@@ -246,21 +296,19 @@ impl Authenticator {
         self.hello_tags(cluster, now, hello.key, hello).any(|tag| tag == hello.tag)
     }
 
-    fn is_sealed_by(&self, from: ValidatorIndex, packet: &Packet) -> bool {
-        let Some(key) = self.keys.get(from.get()) else { return false };
-        packet.tag == tag(key, packet.sender, &packet.body)
-    }
-
-    /// Finds which of the members that share a prefix sealed `packet`, by trying their keys. The
+    /// Finds which of the members that share a prefix sealed a packet, by trying their keys. The
     /// member that joined first is always tried. Among very many, the tag picks which others are
     /// tried, so one of the true sender's packets is soon recognized.
-    fn find_sealer(&self, namesakes: &[ValidatorIndex], packet: &Packet) -> Option<ValidatorIndex> {
-        let sealed_it = |member: &ValidatorIndex| self.is_sealed_by(*member, packet);
+    fn find_sealer(
+        &self,
+        namesakes: &[ValidatorIndex],
+        (sender, tag): (KeyPrefix, u64),
+        sealed_it: impl Fn(&ValidatorIndex) -> bool + Copy,
+    ) -> Option<ValidatorIndex> {
         let mut key_holders = self.key_holders.lock().expect("no holder panics");
-        let known = key_holders.entry(packet.sender).or_default();
+        let known = key_holders.entry(sender).or_default();
         known.iter().copied().find(sealed_it).or_else(|| {
-            let (before, after) =
-                namesakes.split_at((packet.tag % namesakes.len() as u64) as usize);
+            let (before, after) = namesakes.split_at((tag % namesakes.len() as u64) as usize);
             let drawn = after.iter().chain(before).take(NAMESAKES_TRIED);
             let found = namesakes[..1].iter().chain(drawn).copied().find(sealed_it);
             found.inspect(|&member| known.push(member))

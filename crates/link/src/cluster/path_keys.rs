@@ -1,34 +1,55 @@
-//! A packet's MAC, and the keys that a follower and an upstream make it with (F1).
+//! Sealing datagrams, and the keys that a follower and an upstream do that with (F1).
 
+use crate::wire::class::Class;
+use crate::wire::datagram::{Datagram, Enveloped, Frame, Head};
 use crate::wire::greeting::{Greeting, GreetingStep};
 use crate::wire::moves::address_bytes;
-use crate::wire::packet::{Body, GREETING, KeyPrefix, Packet, PairKey, WIRE_VERSION};
+use crate::wire::packet::{Body, GREETING, KeyPrefix, PairKey, WIRE_VERSION};
+use arrayvec::ArrayVec;
 use kestrel_shred::{PublicKey, Secret};
 use siphasher::sip::SipHasher24;
 use std::hash::Hasher;
 use std::net::SocketAddr;
 
-/// The MAC of a packet. It covers the sender's prefix, so a packet cannot be reflected back at its
-/// sender.
-pub(super) fn tag(key: &PairKey, sender: KeyPrefix, body: &Body) -> u64 {
-    mac(key, sender, body.covered(), body.kind())
+/// A shred's own MAC; `None` for a message. It covers the sender's prefix, so a shred cannot be reflected back at its sender.
+#[inline]
+pub(super) fn shred_tag(key: &PairKey, sender: KeyPrefix, body: &Body) -> Option<u64> {
+    let (digest, [kind, edition], frame) = body.covered()?;
+    let mut bytes = ArrayVec::<u8, 96>::new();
+    for part in [&sender.0.to_le_bytes()[..], digest, &[kind, edition, WIRE_VERSION, frame]] {
+        bytes.try_extend_from_slice(part).expect("a digest is short");
+    }
+    Some(SipHasher24::new_with_key(key.expose()).hash(&bytes))
 }
 
-/// Seals packets for one peer.
+/// Seals datagrams for one peer.
 #[derive(Clone, Debug)]
 pub(crate) struct Sealer {
-    pub(super) key: PairKey,
-    pub(super) sender: KeyPrefix,
+    pub(crate) key: PairKey,
+    pub(crate) sender: KeyPrefix,
 }
 
 impl Sealer {
-    pub(crate) fn seal(&self, body: Body) -> Packet {
-        Packet { sender: self.sender, tag: tag(&self.key, self.sender, &body), body }
+    /// The datagram that carries `body` alone, and has no number.
+    pub(crate) fn seal(&self, body: Body) -> Datagram {
+        let class = if matches!(body, Body::Message(_)) { Class::MESSAGES } else { Class::FIRST };
+        let head = Head { class, sender: self.sender, from: 0, to: 0, number: 0, time: 0, tag: 0 };
+        self.seal_head(Datagram {
+            head,
+            frames: [Frame { tag: self.frame_tag(&body), body }].into(),
+        })
     }
 
-    /// Appends the datagram that carries `body`.
-    pub(crate) fn write_to(&self, body: &Body, out: &mut Vec<u8>) {
-        body.write_to(self.sender, tag(&self.key, self.sender, body), out);
+    /// The tag of the [`Frame`] of `body`.
+    #[inline]
+    pub(crate) fn frame_tag(&self, body: &Body) -> u64 {
+        shred_tag(&self.key, self.sender, body).unwrap_or(0)
+    }
+
+    /// Gives `datagram` the tag that fits the rest of it.
+    pub(crate) fn seal_head(&self, mut datagram: Datagram) -> Datagram {
+        datagram.head.tag = datagram.tag_under(&self.key);
+        datagram
     }
 }
 
@@ -56,8 +77,8 @@ impl PathKeys {
         Self { key: self.key, own: self.peer, peer: self.own }
     }
 
-    /// The packet that carries `body` to the other end.
-    pub fn seal(&self, body: Body) -> Packet {
+    /// The datagram that carries `body` alone to the other end.
+    pub fn seal(&self, body: Body) -> Datagram {
         self.sealer().seal(body)
     }
 

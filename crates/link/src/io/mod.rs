@@ -2,6 +2,7 @@
 
 pub mod compute;
 pub mod counters;
+mod datagrams;
 pub mod env;
 pub mod outcome;
 pub mod outputs;

@@ -49,6 +49,7 @@ pub enum DropReason {
     BadSignature,
     Unauthenticated,
     Malformed,
+    UnknownFrame,
 }
 
 impl From<DropReason> for Counter {
@@ -70,6 +71,7 @@ impl From<DropReason> for Counter {
             DropReason::BadSignature => Self::PacketBadSignature,
             DropReason::Unauthenticated => Self::PacketUnauthenticated,
             DropReason::Malformed => Self::PacketMalformed,
+            DropReason::UnknownFrame => Self::PacketUnknownFrame,
         }
     }
 }

@@ -13,6 +13,7 @@ use kestrel_shred::Slot;
 use crate::cluster::auth::Authenticator;
 use crate::cluster::epoch::ValidatorIndex;
 use crate::cluster::guests::{Guests, Precedence};
+use crate::envelope::{Lines, Packer, Unpacker, halves};
 use crate::gauge::Gauge;
 use crate::io::counters::{Counter, Counters};
 use crate::io::env::Env;
@@ -20,7 +21,7 @@ use crate::io::outcome::{Accepted, DropReason};
 pub use crate::io::pacer::Priority;
 use crate::io::pacer::{DRAIN_STEP, Pacer};
 use crate::io::port::Port;
-use crate::io::run::{Contents, Parcel, Run};
+use crate::io::run::{Parcel, Run};
 use crate::parts;
 use crate::paths::sizes::Sizes;
 use crate::peers::Peers;
@@ -34,7 +35,7 @@ use crate::wire::lease::Offer;
 use crate::wire::message::{Batching, Flow, Message, Probe};
 use crate::wire::nonce::{Nonce, ProcessId};
 pub use crate::wire::packet::IP_UDP_BYTES;
-use crate::wire::packet::{Body, MAX_DATAGRAM_BYTES, Packet, PairKey};
+use crate::wire::packet::{Body, MAX_DATAGRAM_BYTES, PairKey};
 use crate::wire::peer_clocks::PeerClocks;
 
 /// A packet to send now. The protocol has already paced it.
@@ -43,8 +44,8 @@ pub struct Transmit {
     /// The receiver; [`Cluster::address`](crate::cluster::Cluster::address) says where a member is, and
     /// `Protocol::guest_address` where a guest is.
     pub to: ValidatorIndex,
-    /// The datagram.
-    pub packet: Packet,
+    /// What it carries.
+    pub body: Body,
     /// Whether the packet is one of many that fell due at once. If packets have to queue, bulk
     /// packets should wait for the others.
     pub is_bulk: bool,
@@ -57,8 +58,11 @@ const MAX_WAITING_FOR_GUESTS: usize = 8192;
 pub struct Outputs {
     /// The protocol's only source of randomness. One seed gives one trace.
     pub rng: fastrand::Rng,
-    auth: Authenticator,
+    pub(super) auth: Authenticator,
     pub peers: Peers,
+    pub lines: Lines,
+    pub(super) packer: Packer,
+    pub(super) unpacker: Unpacker,
     pub gauge: Gauge,
     pub sizes: Sizes,
     pub clocks: PeerClocks,
@@ -84,7 +88,11 @@ pub struct Outputs {
 
 impl Outputs {
     pub fn new(now: Time, auth: Authenticator, peers: Peers, seed: u64) -> Self {
+        let lines = Lines::new(peers.process_clock(now).process);
         Self {
+            packer: Packer::new(lines.clone()),
+            unpacker: Unpacker::new(lines.clone()),
+            lines,
             peers,
             clocks: PeerClocks::default(),
             asked: AskedSlots::default(),
@@ -157,8 +165,12 @@ impl Outputs {
             // The address's allowance can end within the run (T4).
             run.bodies().iter().for_each(|body| self.transmit(env, to, body.clone(), is_bulk));
         } else if run.bodies().first().is_some_and(|body| self.admit(env, to, body)) {
-            self.charge(env, run.len(), run.wire_len());
-            run.parcels().for_each(|contents| self.queue(to, contents, is_bulk));
+            let size = self.sizes.of(to);
+            self.charge(env, run.len(), run.wire_len_on(size));
+            self.parcels.push_back(Parcel::of_run(&self.auth, to, run, is_bulk, size));
+            if run.len() > 1 {
+                self.sizes.note_packable(to, run.wire_len());
+            }
         }
     }
 
@@ -198,14 +210,10 @@ impl Outputs {
         challenge: u64,
         report: Option<Report>,
     ) {
-        let full = report.map(|report| Message::Alive(nonce, challenge, Some(report)).encode());
-        let full = full.filter(|body| self.admit(env, to, body));
-        self.seal(
-            env,
-            to,
-            full.unwrap_or_else(|| Message::Alive(nonce, challenge, None).encode()),
-            false,
-        );
+        let own = self.lines.own();
+        let answer = |report| Message::Alive(nonce, challenge, report, own).encode();
+        let full = report.map(|it| answer(Some(it))).filter(|body| self.admit(env, to, body));
+        self.seal(env, to, full.unwrap_or_else(|| answer(None)), false);
     }
 
     /// Sends an answer that is no longer than what drew it, whether or not the address is confirmed.
@@ -258,8 +266,9 @@ impl Outputs {
         {
             return self.split(env, to, bytes, is_bulk);
         }
-        self.charge(env, 1, body.wire_len());
-        self.queue(to, Contents::One(Some(body)), is_bulk);
+        let size = self.sizes.of(to);
+        self.charge(env, 1, halves::wire_len_on(size, &body));
+        self.parcels.push_back(Parcel::of_body(&self.auth, to, body, is_bulk, size));
     }
 
     /// Sends a message in parts. The message has been admitted, and its recovery payloads have not (T4).
@@ -271,10 +280,6 @@ impl Outputs {
                 self.seal_as_it_is(env, to, part, is_bulk);
             }
         }
-    }
-
-    fn queue(&mut self, to: ValidatorIndex, contents: Contents, is_bulk: bool) {
-        self.parcels.push_back(Parcel { to, is_bulk, sealer: self.auth.sealer(to), contents });
     }
 
     fn charge(&mut self, env: &Env, datagrams: usize, total_len: usize) {
@@ -429,6 +434,7 @@ impl Outputs {
 
     pub fn forget_peer(&mut self, peer: ValidatorIndex) {
         self.auth.forget_peer(peer);
+        self.lines.forget_peer(peer);
         self.peers.forget_peer(peer);
         self.clocks.forget_peer(peer);
         self.sizes.forget_peer(peer);

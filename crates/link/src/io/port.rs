@@ -2,6 +2,7 @@
 
 use crate::cluster::auth::Authenticator;
 use crate::cluster::epoch::ValidatorIndex;
+use crate::envelope::Unpacker;
 use crate::io::counters::Counter;
 use crate::io::env::Env;
 use crate::io::outcome::{Accepted, DropReason};
@@ -13,6 +14,10 @@ use crate::time::Time;
 /// Where a shard opens packets, sends runs and counts. The methods are those of [`Outputs`].
 pub trait Port {
     fn authenticator(&self) -> &Authenticator;
+    /// What opens datagrams, and the keys that it does that with.
+    fn unpacker(&mut self) -> (&mut Unpacker, &Authenticator);
+    /// Has the core act on all that the unpacker has found.
+    fn take_notices(&mut self, env: &Env);
     fn rng(&mut self) -> &mut fastrand::Rng;
     fn is_following(&self) -> bool;
 
@@ -41,6 +46,14 @@ pub trait Port {
 impl Port for Outputs {
     fn authenticator(&self) -> &Authenticator {
         self.authenticator()
+    }
+
+    fn unpacker(&mut self) -> (&mut Unpacker, &Authenticator) {
+        (&mut self.unpacker, &self.auth)
+    }
+
+    fn take_notices(&mut self, env: &Env) {
+        self.unpacker.notices().into_iter().for_each(|notice| self.take_notice(env, notice));
     }
 
     fn rng(&mut self) -> &mut fastrand::Rng {

@@ -1,109 +1,142 @@
 //! Several shreds that go to the same peers, and what the link gives its driver for each peer.
 
-use std::ops::Range;
 use std::sync::Arc;
 
+use crate::cluster::auth::Authenticator;
 use crate::cluster::epoch::ValidatorIndex;
 use crate::cluster::path_keys::Sealer;
+use crate::envelope::{Train, halves};
 use crate::io::outputs::Transmit;
-use crate::wire::packet::Body;
+use crate::wire::packet::{Body, MAX_DATAGRAM_BYTES, Route};
+
+/// A datagram holds at most one shred of a set for so many of that set's data shreds (W11).
+const DATA_SHREDS_FOR_ONE: usize = 16;
 
 /// Shreds that each of their recipients is sent at once, by [`send_run`](crate::io::outputs::Outputs::send_run).
 /// Clones share them.
 #[derive(Clone, Debug)]
-pub struct Run(Arc<Shared>);
-
-#[derive(Debug)]
-struct Shared {
-    bodies: Vec<Body>,
-    /// The bodies of each [`Parcel`].
-    parcels: Vec<Range<usize>>,
+pub struct Run {
+    bodies: Arc<[Body]>,
     wire_len: usize,
+    /// The set of each bare shred has at least so many data shreds.
+    data_shreds: usize,
 }
 
 impl Run {
-    /// Shreds of one length should follow each other, since only those can share a [`Parcel`].
     pub fn new(shreds: impl IntoIterator<Item = Body>) -> Self {
-        let bodies = Vec::from_iter(shreds);
+        let bodies = Arc::<[Body]>::from_iter(shreds);
         debug_assert!(!bodies.iter().any(|it| matches!(it, Body::Message(_))), "runs hold shreds");
-        let alike = bodies.chunk_by(|a, b| a.wire_len() == b.wire_len());
-        let parcels = alike.flat_map(|it| it.chunks(Parcel::MAX_PACKETS)).scan(0, |end, parcel| {
-            *end += parcel.len();
-            Some(*end - parcel.len()..*end)
-        });
-        let (parcels, wire_len) = (parcels.collect(), bodies.iter().map(Body::wire_len).sum());
-        Self(Arc::new(Shared { bodies, parcels, wire_len }))
+        Self { wire_len: bodies.iter().map(Body::wire_len).sum(), bodies, data_shreds: 1 }
+    }
+
+    /// Says that each of its sets has at least so many data shreds. Otherwise no two bare shreds of a set share a datagram.
+    pub fn of_sets_with(self, data_shreds: usize) -> Self {
+        Self { data_shreds, ..self }
     }
 
     /// The shreds, in their order.
     pub fn bodies(&self) -> &[Body] {
-        &self.0.bodies
+        &self.bodies
     }
 
     /// How many shreds it has.
     pub fn len(&self) -> usize {
-        self.0.bodies.len()
+        self.bodies.len()
     }
 
     /// Whether it has none.
     pub fn is_empty(&self) -> bool {
-        self.0.bodies.is_empty()
+        self.bodies.is_empty()
     }
 
-    /// The length of all its datagrams together.
+    /// The length of its datagrams together, if each shred has its own.
     pub fn wire_len(&self) -> usize {
-        self.0.wire_len
+        self.wire_len
     }
 
-    pub(super) fn parcels(&self) -> impl Iterator<Item = Contents> {
-        self.0.parcels.iter().map(|part| Contents::Part(self.clone(), part.clone()))
+    /// The same on a path of this `size`, where whole shreds may have to go as halves.
+    pub fn wire_len_on(&self, size: usize) -> usize {
+        match size {
+            MAX_DATAGRAM_BYTES.. => self.wire_len,
+            _ => self.bodies.iter().map(|body| halves::wire_len_on(size, body)).sum(),
+        }
     }
 }
 
-/// Packets of one length, to send to one peer now. Their MACs are made only as they are written, which
-/// any thread can do. As an iterator it gives them one by one.
+/// A message or some shreds to send to one peer now, which have yet to be [packed](crate::envelope::Packer). As an
+/// iterator it gives them one by one.
 #[derive(Clone, Debug)]
 pub struct Parcel {
     /// The receiver, as in a [`Transmit`].
     pub to: ValidatorIndex,
     /// Whether it should wait for other packets, as in a [`Transmit`].
     pub is_bulk: bool,
-    pub(super) sealer: Sealer,
-    pub(super) contents: Contents,
+    /// The size of the path.
+    pub(crate) size: usize,
+    pub(crate) sealer: Sealer,
+    contents: Contents,
 }
 
 #[derive(Clone, Debug)]
-pub(super) enum Contents {
+enum Contents {
     One(Option<Body>),
-    Part(Run, Range<usize>),
+    /// A run, from this place on.
+    Run(Run, usize),
 }
 
 impl Parcel {
-    /// As many full-sized datagrams as the kernel takes in one send.
-    pub const MAX_PACKETS: usize = 44;
+    /// A longer run saves no system call on an ordinary path.
+    pub const MAX_PACKETS: usize = Train::MAX_DATAGRAMS;
 
-    /// What its packets carry.
+    /// All of `run`, for a path of this `size`.
+    ///
+    /// # Panics
+    /// If `to` is neither a member nor a guest.
+    pub fn of_run(
+        auth: &Authenticator,
+        to: ValidatorIndex,
+        run: &Run,
+        is_bulk: bool,
+        size: usize,
+    ) -> Self {
+        Self { to, is_bulk, size, sealer: auth.sealer(to), contents: Contents::Run(run.clone(), 0) }
+    }
+
+    /// The same for one body.
+    pub fn of_body(
+        auth: &Authenticator,
+        to: ValidatorIndex,
+        body: Body,
+        is_bulk: bool,
+        size: usize,
+    ) -> Self {
+        Self { to, is_bulk, size, sealer: auth.sealer(to), contents: Contents::One(Some(body)) }
+    }
+
+    /// Another parcel that goes the same way.
+    pub(crate) fn with_body(&self, body: Body) -> Self {
+        Self { sealer: self.sealer.clone(), contents: Contents::One(Some(body)), ..*self }
+    }
+
+    /// What it carries.
+    #[inline]
     pub fn bodies(&self) -> &[Body] {
         match &self.contents {
             Contents::One(body) => body.as_slice(),
-            Contents::Part(run, part) => &run.bodies()[part.clone()],
+            Contents::Run(run, first) => &run.bodies[*first..],
         }
     }
 
-    /// Takes off its first packet, and copies none of its bytes.
-    pub fn split_first(&mut self) -> Option<Self> {
-        let contents = match &mut self.contents {
-            Contents::One(body) => Contents::One(Some(body.take()?)),
-            Contents::Part(run, part) => {
-                part.next().map(|first| Contents::Part(run.clone(), first..first + 1))?
-            }
+    /// How many shreds of one set may share a datagram with its `nth` body, and that one among them (W11).
+    pub(crate) fn most_of_set(&self, nth: usize) -> usize {
+        let data_shreds = match (&self.bodies()[nth], &self.contents) {
+            // The asker has no spare shreds, and asks again for whichever are lost.
+            (Body::Shred(Route::Repair, _), _) => return usize::MAX,
+            (Body::Shred(_, shred), _) => shred.signed_header().shape.data(),
+            (_, Contents::Run(run, _)) => run.data_shreds,
+            (_, Contents::One(_)) => 1,
         };
-        Some(Self { sealer: self.sealer.clone(), contents, ..*self })
-    }
-
-    /// Appends its datagrams, end to end.
-    pub fn write_to(&self, out: &mut Vec<u8>) {
-        self.bodies().iter().for_each(|body| self.sealer.write_to(body, out));
+        (data_shreds / DATA_SHREDS_FOR_ONE).max(1)
     }
 }
 
@@ -111,15 +144,12 @@ impl Iterator for Parcel {
     type Item = Transmit;
 
     fn next(&mut self) -> Option<Transmit> {
-        let mut body = match &mut self.contents {
+        let body = match &mut self.contents {
             Contents::One(body) => body.take()?,
-            Contents::Part(run, part) => run.bodies()[part.next()?].clone(),
+            Contents::Run(run, first) => run.bodies.get(*first).inspect(|_| *first += 1)?.clone(),
         };
-        // A driver that takes single packets may keep them, as a simulated receiver does.
-        if let Body::Shred(_, shred) = &mut body {
-            shred.detach();
-        }
-        Some(Transmit { to: self.to, packet: self.sealer.seal(body), is_bulk: self.is_bulk })
+        // A driver that takes single packets may keep them.
+        Some(Transmit { to: self.to, body: body.detached(), is_bulk: self.is_bulk })
     }
 }
 
@@ -132,7 +162,6 @@ mod tests {
     use crate::cluster::{Cluster, ValidatorFile};
     use crate::io::compute::Uncached;
     use crate::time::Time;
-    use crate::wire::packet::Route;
     use crate::wire::relay_map::RelayMapId;
     use crate::{Identity, Link};
 
@@ -177,22 +206,21 @@ mod tests {
                 run.bodies().iter().for_each(|it| singly.out.send(&singly.env, PEER, it.clone()));
             }
             // Packets may be taken in either way, even within a parcel.
-            whole.poll_transmit().unwrap().packet.write_to(&mut written);
-            std::iter::from_fn(|| whole.poll_parcel()).for_each(|it| it.write_to(&mut written));
-            std::iter::from_fn(|| singly.poll_transmit())
-                .for_each(|it| it.packet.write_to(&mut expected));
+            written.push(whole.poll_transmit().unwrap().body);
+            std::iter::from_fn(|| whole.poll_parcel())
+                .for_each(|it| written.extend_from_slice(it.bodies()));
+            expected.extend(std::iter::from_fn(|| singly.poll_transmit()).map(|it| it.body));
             assert!(written == expected);
-            assert_eq!(written.len() == 60 * run.wire_len(), is_confirmed);
+            assert_eq!(written.len() == 60 * run.len(), is_confirmed);
             assert!(whole.counters().iter().eq(singly.counters().iter()));
             assert_eq!(whole.out.gauge.traffic.sent, singly.out.gauge.traffic.sent);
         }
     }
 
     #[test]
-    fn a_parcel_has_packets_of_one_length_that_fit_in_one_send() {
+    fn a_train_has_datagrams_of_one_length_and_a_shorter_one_that_fit_in_one_send() {
         let (mut link, run) = link_and_run(true);
         link.out.send_run(&link.env, PEER, &run, false);
-        let parcels = std::iter::from_fn(|| link.poll_parcel());
-        assert_eq!(Vec::from_iter(parcels.map(Iterator::count)), [3, 44, 16]);
+        assert_eq!(Vec::from_iter(link.trains().iter().map(Train::len)), [4, 44, 15]);
     }
 }

@@ -1,9 +1,8 @@
 //! The [`Port`] of a shard on another thread. It goes by a copy of what the link knows, and sums up what the link must learn.
 //!
-//! Only the pacer and the guests are shared. A run for an address that may be a stranger's is left to the link, which alone
+//! Only the pacer, the guests and the datagrams' numbers are shared. A run for an address that may be a stranger's is left to the link, which alone
 //! keeps the allowances (T4).
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 
 use rustc_hash::FxHashSet;
@@ -11,6 +10,7 @@ use rustc_hash::FxHashSet;
 use crate::Link;
 use crate::cluster::auth::Authenticator;
 use crate::cluster::epoch::ValidatorIndex;
+use crate::envelope::{Notice, Packer, Train, Unpacker};
 use crate::io::counters::{Counter, Counters};
 use crate::io::env::Env;
 use crate::io::outputs::{IP_UDP_BYTES, Priority};
@@ -31,12 +31,25 @@ pub struct LinkView {
     link_rate: Rate,
     nothing_spare_until: Option<Time>,
     /// By validator index, for the addresses of that moment.
-    confirmed_until: Arc<[Time]>,
+    paths: Arc<[Path]>,
+}
+
+#[derive(Clone, Copy)]
+struct Path {
+    confirmed_until: Time,
+    size: u16,
+    /// Whether the link should see some of its traffic, so that it renews the confirmation or tries a jumbo size.
+    is_watched: bool,
 }
 
 impl LinkView {
     pub fn of(link: &Link) -> Self {
         let Link { env, out, .. } = link;
+        let path = |(peer, confirmed_until)| Path {
+            confirmed_until,
+            size: out.sizes.of(peer) as u16,
+            is_watched: env.now + RENEWAL_LEAD >= confirmed_until || out.sizes.awaits_traffic(peer),
+        };
         Self {
             env: env.clone(),
             auth: out.authenticator().clone(),
@@ -44,7 +57,7 @@ impl LinkView {
             is_following: out.is_following(),
             link_rate: out.link_rate(env),
             nothing_spare_until: out.has_nothing_spare_until(env),
-            confirmed_until: out.peers.confirmed_until().collect(),
+            paths: (0..).map(ValidatorIndex).zip(out.peers.confirmed_until()).map(path).collect(),
         }
     }
 
@@ -73,13 +86,15 @@ pub struct Tally {
     /// The bytes that have come, and those of them that were answers to requests.
     received: (u64, u64),
     heard: Option<(ValidatorIndex, Time)>,
+    notices: Vec<Notice>,
     /// Those that the link is to send. The pacer has been charged for them.
     runs: Vec<(ValidatorIndex, Run, bool)>,
 }
 
 impl Tally {
-    pub fn runs(&self) -> usize {
-        self.runs.len()
+    /// How many things it has that should not wait.
+    pub fn errands(&self) -> usize {
+        self.runs.len() + self.notices.len()
     }
 
     pub fn add_to(self, link: &mut Link) {
@@ -89,6 +104,7 @@ impl Tally {
         out.gauge.traffic.received += self.received.0;
         out.gauge.traffic.repaired += self.received.1;
         self.heard.into_iter().for_each(|(from, at)| out.note_heard(env, from, at));
+        self.notices.into_iter().for_each(|notice| out.take_notice(env, notice));
         for (to, run, is_bulk) in self.runs {
             out.pacer.refund(env, bytes_on_link(&run));
             out.send_run(env, to, &run, is_bulk);
@@ -105,24 +121,25 @@ pub struct ShardPort {
     rng: fastrand::Rng,
     /// Whether its thread has a socket. Otherwise the link sends all its runs.
     sends_itself: bool,
-    /// The peers of which the link has been left a run under this view, so that it renews their confirmations.
-    renewed: FxHashSet<ValidatorIndex>,
-    /// Its thread drains these in each turn.
-    parcels: VecDeque<Parcel>,
+    /// The peers of which the link has been left a run under this view, since it watches their paths.
+    shown: FxHashSet<ValidatorIndex>,
+    packer: Packer,
+    unpacker: Unpacker,
     tally: Option<Box<Tally>>,
 }
 
 impl ShardPort {
     pub fn new(link: &mut Link, sends_itself: bool) -> Self {
         let (view, rng) = (LinkView::of(link), link.out.rng.fork());
-        let (renewed, parcels, tally) = Default::default();
-        Self { view, rng, sends_itself, renewed, parcels, tally }
+        let lines = &link.out.lines;
+        let (packer, unpacker) = (Packer::new(lines.clone()), Unpacker::new(lines.clone()));
+        Self { view, rng, sends_itself, shown: FxHashSet::default(), packer, unpacker, tally: None }
     }
 
     /// Goes by `view` from now on, and returns its `Env`.
     pub fn follow(&mut self, view: LinkView) -> Env {
         self.view = view;
-        self.renewed.clear();
+        self.shown.clear();
         self.view.env.clone()
     }
 
@@ -131,8 +148,9 @@ impl ShardPort {
         &self.view.env
     }
 
-    pub fn poll_parcel(&mut self) -> Option<Parcel> {
-        self.parcels.pop_front()
+    /// Gives `send` the datagrams for all its runs.
+    pub fn flush(&mut self, env: &Env, send: impl FnMut(Train)) {
+        self.packer.flush(&env.cluster, env.now, |_| None, send);
     }
 
     pub fn tally(&self) -> Option<&Tally> {
@@ -147,15 +165,28 @@ impl ShardPort {
         self.tally.get_or_insert_default()
     }
 
-    fn may_send_to(&mut self, now: Time, to: ValidatorIndex) -> bool {
-        let until = self.view.confirmed_until.get(to.get()).copied().unwrap_or_default();
-        self.sends_itself && now < until && (now + RENEWAL_LEAD < until || !self.renewed.insert(to))
+    /// The size of the path to `to`, unless the link is to send this run.
+    fn own_path(&mut self, now: Time, to: ValidatorIndex) -> Option<usize> {
+        let path = self.view.paths.get(to.get()).filter(|_| self.sends_itself)?;
+        let is_own = now < path.confirmed_until && !(path.is_watched && self.shown.insert(to));
+        is_own.then_some(path.size.into())
     }
 }
 
 impl Port for ShardPort {
     fn authenticator(&self) -> &Authenticator {
         &self.view.auth
+    }
+
+    fn unpacker(&mut self) -> (&mut Unpacker, &Authenticator) {
+        (&mut self.unpacker, &self.view.auth)
+    }
+
+    fn take_notices(&mut self, _: &Env) {
+        let notices = self.unpacker.notices();
+        if !notices.is_empty() {
+            self.sums().notices.extend(notices);
+        }
     }
 
     fn rng(&mut self) -> &mut fastrand::Rng {
@@ -177,20 +208,14 @@ impl Port for ShardPort {
     }
 
     fn send_run(&mut self, env: &Env, to: ValidatorIndex, run: &Run, is_bulk: bool) {
-        self.view.pacer.charge(env, bytes_on_link(run));
-        if !self.may_send_to(env.now, to) {
+        let Some(size) = self.own_path(env.now, to) else {
+            self.view.pacer.charge(env, bytes_on_link(run));
             return self.sums().runs.push((to, run.clone(), is_bulk));
-        }
-        let sent = &mut self.sums().sent;
-        *sent = (sent.0 + run.len(), sent.1 + run.wire_len());
-        for contents in run.parcels() {
-            self.parcels.push_back(Parcel {
-                to,
-                is_bulk,
-                sealer: self.view.auth.sealer(to),
-                contents,
-            });
-        }
+        };
+        let (len, sent) = (run.wire_len_on(size), &mut self.sums().sent);
+        *sent = (sent.0 + run.len(), sent.1 + len);
+        self.view.pacer.charge(env, len + run.len() * IP_UDP_BYTES);
+        self.packer.push(Parcel::of_run(&self.view.auth, to, run, is_bulk, size));
     }
 
     fn note_received(&mut self, datagram_len: usize, is_repair: bool) {

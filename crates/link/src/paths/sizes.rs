@@ -89,6 +89,12 @@ impl Sizes {
         }
     }
 
+    /// Whether [`Self::note_packable`] has any use for traffic to `peer`.
+    pub(crate) fn awaits_traffic(&self, peer: ValidatorIndex) -> bool {
+        let path = self.path(peer);
+        self.limit.min(path.told.into()) > USUAL_SIZE && path.bytes_before_trial > 0
+    }
+
     /// Has the size of a path tested soon, since most datagrams to `peer` are lost (W9).
     pub fn suspect(&mut self, peer: ValidatorIndex) {
         self.suspects.insert(peer);

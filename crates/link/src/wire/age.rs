@@ -12,6 +12,7 @@ use kestrel_shred::Slot;
 use crate::cluster::Cluster;
 use crate::cluster::epoch::ValidatorIndex;
 use crate::time::Time;
+use crate::wire::datagram::Datagram;
 use crate::wire::freshness::FRESHNESS;
 use crate::wire::message::{Flow, Message, Request};
 use crate::wire::nonce::{Nonce, ProcessClock};
@@ -19,7 +20,7 @@ use crate::wire::packet::{Body, Route};
 use crate::wire::peer_clocks::{LONGEST_ROUND_TRIP, ToldClocks};
 
 /// What a datagram shows of the time at which it was sent.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Age {
     /// It is of the last few seconds.
     Recent,
@@ -70,6 +71,11 @@ pub struct Ages {
 }
 
 impl Ages {
+    /// The age of the youngest frame of a datagram that `sender` has sealed.
+    pub fn of_datagram(&self, sender: ValidatorIndex, datagram: &Datagram) -> Age {
+        datagram.bodies().map(|body| self.of(sender, body)).min().unwrap_or(Age::Old)
+    }
+
     /// The age of a `body` that `sender` has sealed.
     pub fn of(&self, sender: ValidatorIndex, body: &Body) -> Age {
         match body {
@@ -82,6 +88,8 @@ impl Ages {
             // Either may be half of a proof.
             Body::Shred(Route::Repair | Route::Evidence, _) => Age::Unknown,
             Body::Shred(_, shred) => self.of_slot(shred.signed_header().slot),
+            // Half of a shred.
+            Body::Message(_) if !body.is_control() => Age::Unknown,
             Body::Message(bytes) => match Message::asking_nonce(bytes) {
                 Some(nonce) => self.of_question(nonce),
                 None => Message::parse(bytes).map_or(Age::Old, |it| self.of_message(sender, it)),

@@ -3,6 +3,7 @@
 use kestrel_shred::Slot;
 
 use crate::cluster::Cluster;
+use crate::wire::packet::WIRE_VERSION;
 
 /// How many shards a process has: 1, 2, 4, 8 or 16.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -40,6 +41,12 @@ impl Class {
 
     pub fn new(byte: u8) -> Option<Self> {
         (byte < Width::MAX.0 || byte == Self::MESSAGES.0).then_some(Self(byte))
+    }
+
+    /// The class by which a datagram is steered to a shard; `None` if it is for the core, as all are that have no shreds.
+    pub fn of_shreds_in(datagram: &[u8]) -> Option<Self> {
+        let &[version, class] = datagram.first_chunk()?;
+        Self::new(class).filter(|&it| version == WIRE_VERSION && it != Self::MESSAGES)
     }
 
     /// The class of the sets with this `number` at `place`. Sets that share a tree share it too.

@@ -8,6 +8,7 @@ use kestrel_shred::{BlockId, BlockRef, Header, Malformed, SetId, Slot};
 use crate::wire::booking::{Book, Booked};
 use crate::wire::feedback::Report;
 use crate::wire::fields::{array, slot};
+use crate::wire::introduction::Introduction;
 use crate::wire::lease::{Follow, Offer, Trace};
 use crate::wire::nonce::{Nonce, ProcessId};
 use crate::wire::packet::MAX_DATAGRAM_BYTES;
@@ -33,8 +34,8 @@ pub const PROOF_SLOTS_PER_MESSAGE: usize = 128;
 pub enum Message {
     /// A coming leader, or a node that is finding its position, asks whether the receiver is there.
     Probe(Nonce, Probe),
-    /// The answer to a probe: its challenge, and a report if it asked for one.
-    Alive(Nonce, u64, Option<Report>),
+    /// The answer to a probe: its challenge, a report if it asked for one, and which process answers.
+    Alive(Nonce, u64, Option<Report>, Introduction),
     /// A part of a leader's relay map for one of its waves.
     RelayMap(RelayMapPart),
     /// What the sender lacks of the blocks under way. It goes to its partners, and as an echo to leaders.
@@ -157,6 +158,7 @@ const FORGOTTEN: u8 = 15;
 const CLOCK: u8 = 13;
 const SHOWN: u8 = 14;
 const PART: u8 = 16;
+pub(crate) const RECEIPT: u8 = 17;
 const FOLLOW: u8 = 20;
 const OFFER: u8 = 21;
 const ASK_DECIDED: u8 = 22;
@@ -210,6 +212,16 @@ impl Body {
         matches!(self, Self::Message(bytes) if matches!(bytes.first(), Some(&(VOTE | PART))))
     }
 
+    /// Whether it is a [`Message::Book`] or its answer.
+    pub(crate) fn is_booking(&self) -> bool {
+        matches!(self, Self::Message(bytes) if matches!(bytes.first(), Some(&(BOOK | BOOKED))))
+    }
+
+    /// Whether it is a part of a message that has been split.
+    pub(crate) fn is_part(&self) -> bool {
+        matches!(self, Self::Message(bytes) if Message::is_part(bytes))
+    }
+
     /// How a driver may join it with other datagrams of its length.
     pub fn batching(&self) -> Batching {
         let Self::Message(bytes) = self else { return Batching::IfSound };
@@ -258,12 +270,14 @@ impl Message {
             Self::Probe(nonce, Probe { challenge, report_for }) => {
                 let mut out = start(PROBE, nonce.0);
                 out.put_u64_le(*challenge);
+                out.put_bytes(0, Introduction::BYTES);
                 report_for.iter().for_each(|slot| out.put_u64_le(slot.0));
                 out
             }
-            Self::Alive(nonce, challenge, report) => {
+            Self::Alive(nonce, challenge, report, introduction) => {
                 let mut out = start(ALIVE, nonce.0);
                 out.put_u64_le(*challenge);
+                introduction.write_to(&mut out);
                 report.iter().for_each(|report| report.write_to(&mut out));
                 out
             }
@@ -387,6 +401,23 @@ impl Message {
         bytes.starts_with(&[PART])
     }
 
+    /// Whether an encoded message is of a type that a probe can draw.
+    pub(crate) fn may_answer_probe(bytes: &[u8]) -> bool {
+        matches!(bytes.first(), Some(&(ALIVE | CLOCK)))
+    }
+
+    /// Whether an encoded message is of a type that this release does not have (W12).
+    pub(crate) fn is_unknown(bytes: &[u8]) -> bool {
+        let is_known = |kind: u8| {
+            matches!(kind, PROBE..=ASK_RELAY_MAP | CLOCK..=RECEIPT | FOLLOW..=TRACE | STATUS)
+                || matches!(
+                    kind,
+                    WISH | GRANT | PATH_PROBE | PATH_ECHO | VOTE | BOOK | BOOKED | ASK_ANY_TAIL
+                )
+        };
+        bytes.first().is_some_and(|&kind| !is_known(kind))
+    }
+
     /// The slot of an encoded message that is a part of a relay map.
     pub fn relay_map_slot(bytes: &[u8]) -> Option<Slot> {
         slot(&mut bytes.strip_prefix(&[RELAY_MAP])?)
@@ -439,13 +470,15 @@ impl Message {
         Some(match kind {
             PROBE => {
                 let challenge = rest.try_get_u64_le().ok()?;
+                array(rest).filter(|padding| *padding == [0; Introduction::BYTES])?;
                 let report_for = if rest.is_empty() { None } else { Some(slot(rest)?) };
                 Self::Probe(nonce, Probe { challenge, report_for })
             }
             ALIVE => {
                 let challenge = rest.try_get_u64_le().ok()?;
+                let introduction = Introduction::read(rest)?;
                 let report = if rest.is_empty() { None } else { Some(Report::read(take(rest))?) };
-                Self::Alive(nonce, challenge, report)
+                Self::Alive(nonce, challenge, report, introduction)
             }
             STATUS => Self::Status(Status::read(Slot(word), rest)?),
             SHOWN => Self::Shown(Shown::read(word, take(rest))?),

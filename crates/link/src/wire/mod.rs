@@ -3,10 +3,12 @@
 pub mod age;
 pub mod booking;
 pub mod class;
+pub mod datagram;
 pub mod feedback;
 mod fields;
 pub mod freshness;
 pub mod greeting;
+pub mod introduction;
 pub mod lease;
 pub mod message;
 pub mod moves;

@@ -33,6 +33,13 @@ impl Nonce {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ProcessId(pub u64);
 
+impl ProcessId {
+    /// The id by which datagrams name it, which is never 0.
+    pub fn short(self) -> u32 {
+        (self.0 as u32).max(1)
+    }
+}
+
 /// The clock by which one process judges nonces.
 #[derive(Clone, Copy)]
 pub struct ProcessClock {

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use kestrel_protocol::{Event, Greeting, Job, Parcel, Query, ReceivedVote, Time, Write};
+use kestrel_protocol::{Event, Greeting, Job, Parcel, Query, ReceivedVote, Time, Train, Write};
 
 use super::core::Host;
 use crate::clock::Clock;
@@ -77,11 +77,17 @@ impl Machine {
 }
 
 impl Host for Machine {
-    fn send(&mut self, now: Time, protocol: &mut Layers, parcel: Parcel) {
-        let Parcel { to, is_bulk, .. } = parcel;
+    fn pack(&mut self, now: Time, protocol: &mut Layers, parcel: Parcel) {
         match self.hook_and_wire(now, protocol) {
-            None => self.outbox.push(protocol, to, Datagrams::Parcel(parcel), is_bulk),
+            None => protocol.out.pack(parcel),
             Some((hook, mut wire)) => hook.outgoing_parcel(&mut wire, parcel),
+        }
+    }
+
+    fn send(&mut self, now: Time, protocol: &mut Layers, train: Train) {
+        match self.hook_and_wire(now, protocol) {
+            None => self.outbox.push(protocol, train.to, Datagrams::Train(train)),
+            Some((hook, mut wire)) => hook.outgoing_train(&mut wire, train),
         }
     }
 

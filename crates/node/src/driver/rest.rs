@@ -129,6 +129,7 @@ impl Core<Machine> {
             if let Some((hook, mut wire)) = self.host.hook_and_wire(now, &mut self.protocol) {
                 hook.tick(&mut wire);
             }
+            self.send_packed();
             self.host.outbox.flush(hook_delay);
         }
         mailbox.wait(wake_for, length.saturating_sub(began.elapsed()));

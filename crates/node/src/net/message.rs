@@ -5,7 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 /// The most messages that one system call sends or receives.
 pub const BATCH: usize = 64;
 
-/// One or more datagrams of equal length for one peer, laid end to end. To hold more than one, it
+/// One or more datagrams for one peer, laid end to end. To hold more than one, it
 /// needs [`Socket::has_gso`](crate::net::Socket::has_gso).
 #[derive(Clone, Copy, Debug)]
 pub struct GsoBatch<'a> {
@@ -15,7 +15,7 @@ pub struct GsoBatch<'a> {
     pub from: Option<IpAddr>,
     /// The datagrams.
     pub bytes: &'a [u8],
-    /// The length of each datagram.
+    /// The length of each datagram. The last may be shorter.
     pub datagram_len: usize,
 }
 
@@ -25,7 +25,7 @@ impl GsoBatch<'_> {
 
     /// How many datagrams it holds.
     pub fn datagrams(&self) -> usize {
-        if self.bytes.len() > self.datagram_len { self.bytes.len() / self.datagram_len } else { 1 }
+        self.bytes.len().div_ceil(self.datagram_len.max(1)).max(1)
     }
 }
 

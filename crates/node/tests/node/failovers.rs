@@ -217,16 +217,16 @@ impl Search {
         }
         let cluster = process.stepped.protocol().cluster().clone();
         let index_of = |validator: usize| cluster.index_of(&self.file.validators[validator].key);
-        for transmit in turn.packets {
+        for (receiver, datagram) in turn.datagrams {
             for (to, validator) in VALIDATORS.into_iter().enumerate() {
                 let is_lost =
                     self.cuts.contains(&(index, to)) || self.random.u8(..100) < self.loss_percent;
-                if index_of(validator) == Some(transmit.to)
+                if index_of(validator) == Some(receiver)
                     && !is_lost
                     && self.machines[to].process.is_some()
                 {
                     let inbox = self.machines[to].inbox.entry(now + self.random.u64(1..50));
-                    inbox.or_default().push(transmit.packet.to_bytes());
+                    inbox.or_default().push(datagram.to_bytes());
                 }
             }
         }

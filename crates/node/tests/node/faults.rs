@@ -137,8 +137,7 @@ impl Hook for TwoFaced {
         let other = Shredder::new(cluster.id(), self.0.clone(), rule, slot, None).next_set(b"no");
         let route = Route::Tree(RelayMapId::new(0).unwrap());
         let (to, body) = (ValidatorIndex(1), Body::Shred(route, other.shred(0).into()));
-        let packet = wire.protocol().authenticator().seal(to, body);
-        wire.send(Transmit { to, packet, is_bulk: false });
+        wire.send(Transmit { to, body, is_bulk: false });
     }
 }
 

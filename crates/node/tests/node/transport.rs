@@ -394,13 +394,15 @@ fn a_config_of_the_other_kind_is_refused() {
 struct Unreliable;
 
 impl Hook for Unreliable {
-    fn outgoing(&mut self, wire: &mut Wire, transmit: Transmit) {
-        let copies = match RandomState::new().hash_one(transmit.packet.tag) % 100 {
-            0..15 => 0,
-            15..30 => 2,
-            _ => 1,
-        };
-        std::iter::repeat_n(transmit, copies).for_each(|copy| wire.send(copy));
+    fn outgoing_train(&mut self, wire: &mut Wire, mut train: kestrel_protocol::Train) {
+        while let Some(datagram) = train.split_first() {
+            let copies = match RandomState::new().hash_one(()) % 100 {
+                0..15 => 0,
+                15..30 => 2,
+                _ => 1,
+            };
+            std::iter::repeat_n(datagram, copies).for_each(|copy| wire.send_train(copy));
+        }
     }
 }
 

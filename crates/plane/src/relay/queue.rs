@@ -16,7 +16,7 @@ use kestrel_link::io::outputs::Priority;
 use kestrel_link::io::port::Port;
 use kestrel_link::rate_limiter::{Rate, RateLimiter};
 use kestrel_link::time::{Time, ms};
-use kestrel_link::wire::packet::MAX_DATAGRAM_BYTES;
+use kestrel_link::wire::packet::{MAX_DATAGRAM_BYTES, SHRED_ENVELOPE_BYTES};
 use kestrel_link::wire::relay_map::RelayMapId;
 use kestrel_shred::{BareShred, Slot, VerifiedShred};
 
@@ -285,7 +285,8 @@ impl Wave<'_> {
             true => pace::first_wave_link(cluster, self.slot),
             false => pace::spare_rate(cluster, self.slot),
         };
-        let bytes = if self.id.is_later_wave() { MAX_DATAGRAM_BYTES } else { BareShred::BYTES };
+        let bare = SHRED_ENVELOPE_BYTES + BareShred::BYTES;
+        let bytes = if self.id.is_later_wave() { MAX_DATAGRAM_BYTES } else { bare };
         let cost = |copies: u64, chance: u64| {
             let seconds = rate.time_for(bytes).as_secs_f64() * copies as f64 / chance as f64;
             Duration::from_secs_f64(seconds.min(LARGEST_INFLOW_COST.as_secs_f64()))

@@ -148,7 +148,8 @@ impl Sending {
             }));
             // Whole shreds come first, since a bare one must wait for its header.
             bodies.sort_by_key(|it| std::cmp::Reverse(it.wire_len()));
-            Run::new(bodies)
+            let data_shreds = group.shreds.iter().map(|it| it.signed_header().shape.data());
+            Run::new(bodies).of_sets_with(data_shreds.min().unwrap_or(1))
         };
         let is_needed = |has_duty| children.iter().any(|it| it.has_duty == has_duty);
         let runs = [false, true].map(|has_duty| is_needed(has_duty).then(|| run(has_duty)));

@@ -7,9 +7,11 @@ use std::hint::black_box;
 use std::ops::ControlFlow;
 
 use kestrel_link::cluster::epoch::ValidatorIndex;
+use kestrel_link::envelope::{Arrival, Taken};
 use kestrel_link::io::counters::Counter;
 use kestrel_link::io::outcome::{Accepted, DropReason};
 use kestrel_link::io::outputs::IP_UDP_BYTES;
+use kestrel_link::wire::datagram::{Datagram, Enveloped, RawDatagram};
 use kestrel_link::wire::message::Flow;
 use kestrel_link::wire::packet::{
     Batch, Body, MAX_DATAGRAM_BYTES, Packet, Route, UnhashedBarePacket, UnhashedPacket,
@@ -25,40 +27,105 @@ impl Turn<'_> {
     pub fn receive_datagrams(&mut self, datagrams: &[&[u8]]) {
         // Another core may have read them. Touching all their headers first lets the cache misses overlap.
         black_box(datagrams.iter().flat_map(|it| it.first()).fold(0, |all, byte| all ^ byte));
-        let mut batch = Batch::new();
-        for datagram in datagrams {
-            let parsed = UnhashedPacket::parse(datagram);
-            let is_repair =
-                matches!(parsed, Ok(UnhashedPacket::Shred { route: Route::Repair, .. }));
-            self.out().note_received(datagram.len(), is_repair);
-            match parsed.map(|it| (self.handle_unhashed(&it), it)) {
-                Ok((Some(outcome), _)) => self.finish_packet(outcome),
-                Ok((None, unhashed)) => batch.push(unhashed),
-                Err(why) => self.out().count(why.into()),
-            }
-            if batch.is_full() {
-                self.receive_batch(&mut batch);
+        let (mut batch, mut senders) = (Batch::new(), Batch::new());
+        for bytes in datagrams {
+            let datagram = RawDatagram::parse(bytes).map_err(|why| {
+                self.out().note_received(bytes.len(), false);
+                self.out().count(why.into());
+            });
+            let Ok(datagram) = datagram else { continue };
+            let Some(arrival) = self.open_datagram(&datagram) else { continue };
+            for frame in datagram.frames() {
+                let Some(packet) = self.take_frame(&arrival, frame) else { continue };
+                if let Some(outcome) = self.handle_unhashed(&packet) {
+                    self.finish_packet(outcome);
+                    continue;
+                }
+                batch.push(packet);
+                senders.push(arrival.from);
+                if batch.is_full() {
+                    self.receive_batch(&mut batch, &mut senders);
+                }
             }
         }
-        self.receive_batch(&mut batch);
+        self.receive_batch(&mut batch, &mut senders);
+        self.pass_on_notices();
     }
 
-    fn receive_batch(&mut self, batch: &mut Batch<UnhashedPacket>) {
+    fn receive_batch(
+        &mut self,
+        batch: &mut Batch<UnhashedPacket>,
+        senders: &mut Batch<ValidatorIndex>,
+    ) {
         if !batch.is_empty() {
-            UnhashedPacket::finish_each(batch).for_each(|packet| self.take_packet(packet));
+            let packets = senders.drain(..).zip(UnhashedPacket::finish_each(batch));
+            packets.for_each(|(from, packet)| self.take_from(from, packet));
             batch.clear();
         }
     }
 
-    /// Takes one packet that has already been parsed. It goes the same way as its datagram would.
-    pub fn receive(&mut self, packet: Packet) {
-        let is_repair = matches!(packet.body, Body::Shred(Route::Repair, _));
-        self.out().note_received(packet.wire_len(), is_repair);
-        self.take_packet(packet);
+    /// Takes one datagram that has already been parsed. It goes the same way as its bytes would.
+    pub fn receive(&mut self, datagram: Datagram) {
+        let Some(arrival) = self.open_datagram(&datagram) else { return };
+        for packet in datagram.into_packets() {
+            let Body::Message(frame) = &packet.body else {
+                self.take_packet(packet);
+                continue;
+            };
+            match self.take_frame(&arrival, frame) {
+                Some(UnhashedPacket::Message { .. }) => self.take_from(arrival.from, packet),
+                Some(shred) => self.take_packet(shred.finish()),
+                None => {}
+            }
+        }
+        self.pass_on_notices();
     }
 
+    fn pass_on_notices(&mut self) {
+        let (env, out) = self.core.port();
+        out.take_notices(env);
+    }
+
+    /// Checks a datagram's head, and notes its number. One that is not authentic is counted.
+    fn open_datagram(&mut self, datagram: &impl Enveloped) -> Option<Arrival> {
+        let (env, out) = self.core.port();
+        out.note_received(datagram.wire_len(), datagram.is_repair());
+        let (unpacker, auth) = out.unpacker();
+        let arrival = unpacker.open(auth, &env.cluster, env.now, datagram);
+        match arrival {
+            None => out.count(Counter::PacketUnauthenticated),
+            Some(it) if it.is_repeat() => out.count(Counter::RepeatedDatagrams),
+            Some(_) => {}
+        }
+        arrival
+    }
+
+    /// The packet in a frame, unless the frame needs nothing more.
+    fn take_frame<'a>(&mut self, arrival: &Arrival, frame: &'a [u8]) -> Option<UnhashedPacket<'a>> {
+        match self.out().unpacker().0.take(arrival, frame) {
+            Taken::Packet(packet) => return Some(packet),
+            Taken::Joined(whole) => self.take_packet(whole),
+            Taken::Counted(outcome) => self.out().count(outcome),
+        }
+        None
+    }
+
+    /// Takes a packet of an authentic datagram of `from`. That vouches for a message, but not for a shred.
+    fn take_from(&mut self, from: ValidatorIndex, packet: Packet) {
+        match packet.body {
+            Body::Message(_) => self.take_opened(ControlFlow::Continue(from), packet),
+            _ => self.take_packet(packet),
+        }
+    }
+
+    /// Takes a shred.
     pub(super) fn take_packet(&mut self, packet: Packet) {
-        let outcome = match self.open(&packet) {
+        let opened = self.open(&packet);
+        self.take_opened(opened, packet);
+    }
+
+    fn take_opened(&mut self, opened: ControlFlow<Outcome, ValidatorIndex>, packet: Packet) {
+        let outcome = match opened {
             ControlFlow::Break(outcome) => outcome,
             ControlFlow::Continue(from) if from.is_guest() => {
                 self.refer(Referral::Guest, Handover { from, packet, is_counted: true })
@@ -109,13 +176,13 @@ impl Turn<'_> {
         self.count(is_counted, outcome);
     }
 
-    /// Finds who has sent a packet, unless it has its outcome without that.
+    /// Finds who has sent a shred, unless it has its outcome without that.
     fn open(&mut self, packet: &Packet) -> ControlFlow<Outcome, ValidatorIndex> {
         if let Some(outcome) = self.handle_unhashed(&UnhashedPacket::of(packet)) {
             return ControlFlow::Break(outcome);
         }
         let (env, out) = self.core.port();
-        let from = out.authenticator().open(&env.cluster, env.now, packet);
+        let from = out.authenticator().open_shred(&env.cluster, env.now, packet);
         from.map_or(ControlFlow::Break(Err(DropReason::Unauthenticated)), ControlFlow::Continue)
     }
 

@@ -132,7 +132,7 @@ impl Protocol {
     }
 
     /// The next greeting to send, and where to. Drain these along with
-    /// [`poll_transmit`](Self::poll_transmit), and send them first.
+    /// [`trains`](Self::trains), and send them first.
     pub fn poll_greeting(&mut self) -> Option<(SocketAddr, Greeting)> {
         self.link.out.next_greeting()
     }

@@ -11,6 +11,7 @@ use kestrel_link::Link;
 use kestrel_link::cluster::Cluster;
 use kestrel_link::cluster::auth::Authenticator;
 use kestrel_link::cluster::epoch::ValidatorIndex;
+use kestrel_link::envelope::Train;
 use kestrel_link::io::counters::Counters;
 use kestrel_link::io::outputs::Transmit;
 use kestrel_link::paths::report::PathReport;
@@ -18,7 +19,7 @@ use kestrel_link::peer_table::PeerTable;
 use kestrel_link::time::Time;
 use kestrel_link::votes::{ReceivedVote, VoteError};
 use kestrel_link::wire::class::Width;
-use kestrel_link::wire::packet::Packet;
+use kestrel_link::wire::datagram::Datagram;
 use kestrel_link::wire::vote::Topic;
 use kestrel_shred::{PublicKey, Slot};
 
@@ -47,10 +48,10 @@ impl Protocol {
         self.take_outputs();
     }
 
-    /// Takes one packet that has already been parsed. It goes the same way as its datagram would.
-    pub fn receive(&mut self, now: Time, packet: Packet) {
+    /// Takes one datagram that has already been parsed. It goes the same way as its bytes would.
+    pub fn receive(&mut self, now: Time, datagram: Datagram) {
         self.advance_to(now);
-        self.broadcast.receive(&mut self.link, packet);
+        self.broadcast.receive(&mut self.link, datagram);
         self.take_outputs();
     }
 
@@ -100,7 +101,12 @@ impl Protocol {
         self.link.note_earlier_process();
     }
 
-    /// The next packet to send.
+    /// Packs all that is waiting, and returns the datagrams to send.
+    pub fn trains(&mut self) -> Vec<Train> {
+        self.link.trains()
+    }
+
+    /// The next packet to send, for a driver that looks at each before it is packed.
     pub fn poll_transmit(&mut self) -> Option<Transmit> {
         self.link.poll_transmit()
     }

@@ -32,7 +32,7 @@ use self::told_roots::ToldRoots;
 ///
 /// Give it packets, ticks, and the results of its writes, queries and signature requests, each with a monotonic
 /// time, and tell it of each step of the wall clock by [`set_wall_offset`](Self::set_wall_offset).
-/// After each batch, drain [`poll_transmit`](Self::poll_transmit) and
+/// After each batch, drain [`trains`](Self::trains) and
 /// [`poll_action`](Self::poll_action), and call [`tick`](Self::tick) again by
 /// [`next_deadline`](Self::next_deadline).
 pub struct Protocol {

@@ -89,7 +89,7 @@ fn a_newcomer_is_heard_as_itself_however_many_keys_start_like_its_own() {
             ValidatorIndex(0),
             Message::Probe(Nonce::at(Time(nonce)), Probe::default()).encode(),
         );
-        packet.sender = (&key(5).public()).into();
+        packet.head.sender = (&key(5).public()).into();
         receiver.open(&cluster, Time(0), &packet)
     };
     let newcomer = cluster.index_of(&key(5).public());

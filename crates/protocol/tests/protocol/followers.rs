@@ -159,7 +159,7 @@ fn nothing_that_steers_a_wave_is_taken_from_a_guest() {
     let bodies = [
         crate::traffic::status_of([]),
         Message::Probe(nonce, Probe::default()).encode(),
-        Message::Alive(nonce, 0, None).encode(),
+        Message::Alive(nonce, 0, None, Default::default()).encode(),
         Message::Tip(nonce, Some(block), net.cluster.digests(None)).encode(),
         Message::Request(nonce, Request::RelayMap(Slot(0), RelayMapId::FIRST_WAVE)).encode(),
         Body::Shred(Route::Tree(RelayMapId::DEFAULT), shred.clone().into()),

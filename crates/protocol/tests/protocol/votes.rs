@@ -190,7 +190,7 @@ fn votes_pass_the_shreds_that_wait_for_a_full_link_and_are_paced_to_it() {
     net.run(50);
     net.record();
     let asked_at = net.now;
-    (0..4).for_each(|_| send(&mut net, 0, None, &[0; 1191]).unwrap());
+    (0..4).for_each(|_| send(&mut net, 0, None, &[0; 1171]).unwrap());
     net.run(100);
     let own = net.recorded().into_iter().filter(|sent| sent.from == 0);
     let (votes, others): (Vec<_>, Vec<_>) = own.partition(is_vote);

@@ -22,9 +22,9 @@ use std::time::Duration;
 pub use crate::ModelLimit;
 pub use crate::ModelStore as Disk;
 use kestrel_protocol::{
-    Action, Authenticator, Body, Cluster, Counter, EpochSpec, Event, Greeting, Identity,
-    MAX_DATAGRAM_BYTES, NodeKeys, Protocol, Query, Recovered, Stepping, Time, Transmit,
-    TreeCompute, Uncached, Validator, ValidatorFile, ValidatorIndex, Width, Write, size_at_mtu,
+    Action, Authenticator, Body, Cluster, Counter, Datagram, EpochSpec, Event, Greeting, Identity,
+    NodeKeys, Protocol, Query, Recovered, Stepping, Time, Transmit, TreeCompute, Uncached,
+    Validator, ValidatorFile, ValidatorIndex, Width, Write, size_at_mtu,
 };
 use kestrel_shred::{
     BlockRef, ClusterId, CodedSet, PublicKey, SecretKey, Shredder, SignRequest, Slot,
@@ -221,6 +221,10 @@ pub struct Net {
     /// While this is set, each client names every block of a slot that has begun as the root, as soon as its own node
     /// has connected it. So it tells a node that is behind nothing of what that lacks.
     pub names_roots: bool,
+    /// Whether the packets of one step share datagrams. Otherwise each is lost and delayed by itself. `NET_PACKS` sets it.
+    pub packs: bool,
+    /// While this is set, it collects all datagrams but greetings, each with its sender and its receiver.
+    pub datagrams: Option<Vec<(usize, usize, Datagram)>>,
     recording: Option<Vec<Sent>>,
     /// The MTU of the narrowest hop from one node to another, which drops longer packets in silence. No node is told.
     pub hop_mtu: fn(usize, usize) -> usize,
@@ -269,6 +273,8 @@ impl Net {
             loses_greetings_of: None,
             stray_greetings: None,
             names_roots: false,
+            packs: std::env::var_os("NET_PACKS").is_some(),
+            datagrams: None,
             recording: None,
             hop_mtu: |_, _| usize::MAX,
             mtus: BTreeMap::new(),
@@ -394,7 +400,11 @@ impl Net {
         }
         while let Some(transmit) = self.nodes[node].protocol.poll_transmit() {
             self.launch(node, transmit);
+            if !self.packs {
+                self.send_packed(node);
+            }
         }
+        self.send_packed(node);
         result
     }
 
@@ -424,11 +434,11 @@ impl Net {
         self.nodes.iter().position(|node| node.address == address).unwrap_or(NOBODY)
     }
 
-    fn launch(&mut self, from: usize, Transmit { to: peer, packet, .. }: Transmit) {
-        assert!(packet.wire_len() <= MAX_DATAGRAM_BYTES);
+    /// The node that gets what `from` sends to `peer`, unless that goes nowhere.
+    fn receiver(&self, from: usize, peer: ValidatorIndex) -> Option<usize> {
         let to = match self.nodes[from].protocol.guest_address(peer) {
             Some(address) => self.node_at(address),
-            None if peer.is_guest() => return,
+            None if peer.is_guest() => return None,
             None if self.goes_by_addresses => {
                 self.node_at(self.nodes[from].protocol.cluster().address(peer, self.now))
             }
@@ -437,14 +447,35 @@ impl Net {
                 self.numbers.get(key).copied().unwrap_or(peer.get())
             }
         };
-        if self.misplaced == Some(to) && !peer.is_guest() {
+        (self.misplaced != Some(to) || peer.is_guest()).then_some(to)
+    }
+
+    fn launch(&mut self, from: usize, sent: Transmit) {
+        let Some(to) = self.receiver(from, sent.to) else { return };
+        if let Some(recording) = &mut self.recording {
+            recording.push(Sent { at: self.now, from, to, body: sent.body.clone() });
+        }
+        let body = (self.meddler)(from, to, sent.body.clone());
+        let link = self.nodes[from].protocol.link_mut();
+        let is_lost = body.is_none();
+        if is_lost && self.packs {
             return;
         }
-        if let Some(recording) = &mut self.recording {
-            recording.push(Sent { at: self.now, from, to, body: packet.body.clone() });
+        link.out.pack_one(Transmit { body: body.unwrap_or(sent.body), ..sent });
+        if is_lost {
+            // It has used up its number, as one that the network loses would have.
+            link.packed();
         }
-        let Some(body) = (self.meddler)(from, to, packet.body) else { return };
-        self.fly(from, to, self.authenticator(from).seal(peer, body).to_bytes());
+    }
+
+    fn send_packed(&mut self, from: usize) {
+        for train in self.nodes[from].protocol.link_mut().packed() {
+            let Some(to) = self.receiver(from, train.to) else { continue };
+            for datagram in train {
+                self.fly(from, to, datagram.to_bytes());
+                self.datagrams.iter_mut().for_each(|all| all.push((from, to, datagram.clone())));
+            }
+        }
     }
 
     fn fly(&mut self, from: usize, to: usize, datagram: Vec<u8>) {

@@ -189,25 +189,31 @@ impl Net {
         }
         while let Some(sent) = self.nodes[number].core.link_mut().poll_transmit() {
             let from = &mut self.nodes[number];
-            if let Body::Message(bytes) = &sent.packet.body {
+            if let Body::Message(bytes) = &sent.body {
                 match Message::parse(bytes) {
                     Ok(Message::Shown(Shown::Headers(_))) => from.showings += 1,
                     Ok(it @ (Message::Book(..) | Message::Booked(..))) => from.bookings.push(it),
                     _ => {}
                 }
             }
-            let from = &self.nodes[number];
-            let receiver = from.core.link().cluster().key(sent.to);
-            for (to, node) in self.nodes.iter().enumerate() {
-                let is_reached = from.linked && node.linked && from.side == node.side;
-                if node.core.link().keys().key == *receiver
-                    && is_reached
-                    && self.rng.f64() >= self.loss
-                {
-                    let at = self.now + ms(self.rng.u64(20..25));
-                    let flight = Flight { from: number, to, datagram: sent.packet.to_bytes() };
-                    self.flights.add(at, &mut self.rng, flight);
-                }
+            let to = sent.to;
+            from.core.link_mut().out.pack_one(sent);
+            for datagram in self.nodes[number].core.link_mut().packed().into_iter().flatten() {
+                self.fly(number, to, &datagram.to_bytes());
+            }
+        }
+    }
+
+    fn fly(&mut self, number: usize, to: kestrel_protocol::ValidatorIndex, datagram: &[u8]) {
+        let from = &self.nodes[number];
+        let receiver = from.core.link().cluster().key(to);
+        for (to, node) in self.nodes.iter().enumerate() {
+            let is_reached = from.linked && node.linked && from.side == node.side;
+            if node.core.link().keys().key == *receiver && is_reached && self.rng.f64() >= self.loss
+            {
+                let at = self.now + ms(self.rng.u64(20..25));
+                let flight = Flight { from: number, to, datagram: datagram.to_vec() };
+                self.flights.add(at, &mut self.rng, flight);
             }
         }
     }

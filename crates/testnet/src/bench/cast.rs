@@ -78,9 +78,12 @@ impl Cast {
     ) -> Option<Message> {
         let report = || self.report(cluster, node, from);
         Some(match message {
-            Message::Probe(nonce, probe) => {
-                Message::Alive(*nonce, probe.challenge, probe.report_for.map(|_| report()))
-            }
+            Message::Probe(nonce, probe) => Message::Alive(
+                *nonce,
+                probe.challenge,
+                probe.report_for.map(|_| report()),
+                Default::default(),
+            ),
             Message::Wish(nonce, wish) => {
                 let (challenge, stripes) = (wish.challenge, wish.stripes.clone());
                 let hints = Vec::new();

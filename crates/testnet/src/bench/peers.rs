@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 use std::time::Duration;
 
-use kestrel_protocol::{Body, Message, Packet, Time, ValidatorIndex};
+use kestrel_protocol::{Body, Datagram, Message, Time, ValidatorIndex};
 use nix::errno::Errno;
 use nix::sys::socket::{
     ControlMessage, ControlMessageOwned, MsgFlags, SockaddrStorage, recvmsg, sendmsg, setsockopt,
@@ -214,17 +214,20 @@ impl<'a> Sweeper<'a> {
 
     fn parse(&mut self) {
         let datagrams = Vec::from_iter(self.unparsed.iter().map(|it| &self.buffer[it.2.clone()]));
-        let parsed = self.unparsed.drain(..).zip(Packet::parse_each(&datagrams));
-        let arrivals = Vec::from_iter(parsed.map(|((to, at, _), packet)| {
-            let packet = packet.ok().filter(|packet| self.stage.link(to).is_from_node(packet));
-            let content = match packet.map(|packet| packet.body) {
-                Some(Body::Message(it)) => {
-                    Message::parse(&it).map_or(Content::Bad, Content::Message)
-                }
-                body => body.map_or(Content::Bad, Content::Shred),
+        let (count, mut arrivals) = (datagrams.len(), Vec::with_capacity(datagrams.len()));
+        for ((to, at, _), datagram) in self.unparsed.drain(..).zip(Datagram::parse_each(&datagrams))
+        {
+            let Some(datagram) = datagram.ok().filter(|it| self.stage.link(to).is_from_node(it))
+            else {
+                arrivals.push(Arrival { to, at, content: Content::Bad });
+                continue;
             };
-            Arrival { to, at, content }
-        }));
+            let contents = datagram.into_packets().map(|packet| match packet.body {
+                Body::Message(it) => Message::parse(&it).map_or(Content::Bad, Content::Message),
+                shred => Content::Shred(shred),
+            });
+            arrivals.extend(contents.map(|content| Arrival { to, at, content }));
+        }
         for Arrival { to, at, content } in &arrivals {
             if let Content::Message(message) = content
                 && let Some(round_trip) = self.stage.answer_delay(*to)
@@ -237,7 +240,7 @@ impl<'a> Sweeper<'a> {
         (self.hear)(&arrivals);
         let mut heard = self.heard.lock().expect("no panics");
         heard.lag.extend(oldest.map(|at| now() - at));
-        heard.datagrams += arrivals.len();
+        heard.datagrams += count;
         heard.runs += std::mem::take(&mut self.runs);
     }
 }

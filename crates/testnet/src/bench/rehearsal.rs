@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use arrayvec::ArrayVec;
 use kestrel_protocol::{
-    Action, Authenticator, Body, Cluster, Compute, Identity, Message, NodeKeys, Packet, PairKey,
+    Action, Authenticator, Body, Cluster, Compute, Datagram, Identity, Message, NodeKeys, PairKey,
     Probe, Protocol, Recovered, RelayMap, RelayMapId, RelayMapPart, Route, Time, Transmit,
     TreeCompute, ValidatorFile, ValidatorIndex, WATCH_BEFORE_SLOT, default_map,
 };
@@ -74,7 +74,7 @@ impl Compute for OnePairKey {
 }
 
 enum Input {
-    Packet(Packet),
+    Packet(Datagram),
     /// The client gives the leader this many more bytes of its block.
     Bytes(usize),
     Begin,
@@ -213,8 +213,8 @@ impl Rehearsal<'_> {
                 Action::Event(_) | Action::Query(_) => {}
             }
         }
-        while let Some(Transmit { to, packet, .. }) = self.leader.poll_transmit() {
-            match packet.body {
+        while let Some(Transmit { to, body, .. }) = self.leader.poll_transmit() {
+            match body {
                 Body::Shred(route @ (Route::Tree(_) | Route::Head(_)), shred) => {
                     let place = (shred.signed_header().number, shred.index());
                     let first = Departure { head: to, route, times: Copies::new() };

@@ -5,7 +5,7 @@ use std::net::{SocketAddr, UdpSocket};
 use std::time::{Duration, UNIX_EPOCH};
 
 use kestrel_protocol::{
-    Authenticator, Body, Cluster, Message, Packet, RelayMapPart, Request, Settings, Time,
+    Authenticator, Body, Cluster, Datagram, Message, RelayMapPart, Request, Settings, Time,
     ValidatorFile, ValidatorIndex,
 };
 use kestrel_shred::Slot;
@@ -38,11 +38,11 @@ impl Link {
         Some(Self { authenticator: Authenticator::new(&pair, cast.keys[peer].clone()), pair })
     }
 
-    pub fn seal(&self, body: Body) -> Packet {
+    pub fn seal(&self, body: Body) -> Datagram {
         self.authenticator.seal(ValidatorIndex(0), body)
     }
 
-    pub fn is_from_node(&self, packet: &Packet) -> bool {
+    pub fn is_from_node(&self, packet: &Datagram) -> bool {
         self.authenticator.open(&self.pair, Time(0), packet).is_some()
     }
 }

@@ -85,13 +85,14 @@ impl Direct {
         let Some(Run { set, first, count }) = self.runs.front_mut() else { return };
         let spacing = whole_shred_spacing(set.header().shape);
         let taken = (spacing - *first % spacing).min(most.max(1)).min(*count);
-        self.turn = Some(run::Run::new((*first..*first + taken).map(|index| {
+        let turn = run::Run::new((*first..*first + taken).map(|index| {
             let shred = set.shared_shred(index as u8);
             match env.cluster.settings().bare_shreds && index % spacing != 0 {
                 true => Body::Bare(RelayMapId::DIRECT, BareShred::from(&shred)),
                 false => Body::Shred(Route::DIRECT, shred.into()),
             }
-        })));
+        }));
+        self.turn = Some(turn.of_sets_with(set.header().shape.data()));
         (*first, *count) = (*first + taken, *count - taken);
         self.runs.pop_front_if(|run| run.count == 0);
     }

@@ -16,7 +16,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use kestrel_protocol::{Body, Greeting, ValidatorIndex};
+use kestrel_protocol::{Greeting, SendRank, ValidatorIndex};
 use kestrel_shred::Slot;
 
 pub(crate) use self::pile::Datagrams;
@@ -34,10 +34,9 @@ use crate::stats::NetworkStats;
 const MAX_BACKLOG_BYTES: usize = 4 << 20;
 
 /// The ranks of datagrams, in the order in which they are sent.
-const VOTES: usize = 0;
-const URGENT: usize = 1;
-const BULK: usize = 2;
-const RANKS: usize = 3;
+const URGENT: usize = SendRank::Urgent as usize;
+const BULK: usize = SendRank::Bulk as usize;
+const RANKS: usize = BULK + 1;
 
 /// Where a datagram goes.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -90,38 +89,24 @@ impl Outbox {
     }
 
     /// Queues datagrams until the next [`Self::flush`], unless `to` is a guest that has been dropped.
-    pub(crate) fn push(
-        &mut self,
-        protocol: &Layers,
-        to: ValidatorIndex,
-        datagrams: Datagrams,
-        is_bulk: bool,
-    ) {
+    pub(crate) fn push(&mut self, protocol: &Layers, to: ValidatorIndex, datagrams: Datagrams) {
+        let rank = match &datagrams {
+            Datagrams::Train(train) => train.rank as usize,
+            Datagrams::Raw(_) => URGENT,
+        };
         if !to.is_guest() {
-            self.push_for(Destination::Member(to), datagrams, is_bulk);
+            self.piles[rank].push(Destination::Member(to), datagrams);
         } else if let Some(guest) = protocol.out.guests().get(to) {
             let ends = Ends { peer: guest.address, own: guest.asked_at };
-            self.push_for(Destination::Address(ends), datagrams, is_bulk);
+            self.piles[rank].push(Destination::Address(ends), datagrams);
         }
     }
 
     pub(crate) fn push_greeting(&mut self, to: SocketAddr, greeting: Greeting) {
         let ends =
             self.answering.filter(|it| it.peer == to).unwrap_or(Ends { peer: to, own: None });
-        self.push_for(
-            Destination::Address(ends),
-            Datagrams::Raw(greeting.to_bytes().into()),
-            false,
-        );
-    }
-
-    fn push_for(&mut self, peer: Destination, datagrams: Datagrams, is_bulk: bool) {
-        let rank = match datagrams.bodies().first().is_some_and(Body::is_vote) {
-            true => VOTES,
-            false if is_bulk => BULK,
-            false => URGENT,
-        };
-        self.piles[rank].push(peer, datagrams);
+        let greeting = Datagrams::Raw(greeting.to_bytes().into());
+        self.piles[URGENT].push(Destination::Address(ends), greeting);
     }
 
     /// Sets a mark after this turn's datagrams.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kestrel_protocol::{Batching, Body, MAX_DATAGRAM_BYTES, Packet, Parcel};
+use kestrel_protocol::{Batching, Class, Train};
 use rustc_hash::FxHashMap;
 
 use super::Destination;
@@ -15,36 +15,33 @@ use crate::net::message::{Ends, GsoBatch};
 const TIME_PER_BATCH: Duration = Duration::from_micros(4);
 const TIME_PER_DATAGRAM: Duration = Duration::from_nanos(400);
 
-const _: () = assert!(Parcel::MAX_PACKETS <= GsoBatch::MAX_DATAGRAMS);
+const _: () = assert!(Train::MAX_DATAGRAMS <= GsoBatch::MAX_DATAGRAMS);
 
-/// Datagrams of one length for one peer: the protocol's, or one that a hook has passed on or made.
+/// Datagrams for one peer: the protocol's, or one that is a greeting or that a hook has made.
 pub(crate) enum Datagrams {
-    Parcel(Parcel),
-    Packet(Packet),
+    Train(Train),
     Raw(Bytes),
 }
 
 impl Datagrams {
-    pub(super) fn bodies(&self) -> &[Body] {
+    /// How many there are, the length of the first, and that of all.
+    fn size(&self) -> (usize, usize, usize) {
         match self {
-            Self::Parcel(parcel) => parcel.bodies(),
-            Self::Packet(packet) => std::slice::from_ref(&packet.body),
-            Self::Raw(_) => &[],
+            Self::Train(train) => (train.len(), train.datagram_len(), train.bytes()),
+            Self::Raw(bytes) => (1, bytes.len(), bytes.len()),
         }
     }
 
-    /// How many there are, and the length of each.
-    fn size(&self) -> (usize, usize) {
-        match self {
-            Self::Raw(bytes) => (1, bytes.len()),
-            _ => (self.bodies().len(), self.bodies().first().map_or(0, Body::wire_len)),
-        }
+    /// Each of them, or `None` for one that is not the protocol's.
+    pub(super) fn singly(&self) -> Vec<Option<Train>> {
+        let Self::Train(train) = self else { return vec![None] };
+        let mut rest = train.clone();
+        std::iter::from_fn(|| rest.split_first()).map(Some).collect()
     }
 
     fn write_to(&self, out: &mut Vec<u8>) {
         match self {
-            Self::Parcel(parcel) => parcel.write_to(out),
-            Self::Packet(packet) => packet.write_to(out),
+            Self::Train(train) => train.write_to(out),
             Self::Raw(bytes) => out.extend_from_slice(bytes),
         }
     }
@@ -54,7 +51,9 @@ impl Datagrams {
 pub(super) struct Batch {
     to: Destination,
     pub(super) datagrams: usize,
+    /// The length of each but the last, which may be shorter, and that of all.
     pub(super) datagram_len: usize,
+    pub(super) bytes: usize,
     pub(super) batching: Batching,
     /// The ends of its list in [`Pile::entries`].
     first: usize,
@@ -62,12 +61,8 @@ pub(super) struct Batch {
 }
 
 impl Batch {
-    pub(super) fn bytes(&self) -> usize {
-        self.datagrams * self.datagram_len
-    }
-
     pub(super) fn time_to_send(&self) -> Duration {
-        TIME_PER_BATCH + TIME_PER_DATAGRAM * self.datagrams as u32
+        TIME_PER_BATCH + TIME_PER_DATAGRAM * self.datagrams.max(self.bytes / 1500) as u32
     }
 }
 
@@ -106,30 +101,38 @@ impl Pile {
 #[derive(Default)]
 pub(super) struct OpenPile {
     pub(super) pile: Pile,
-    /// The latest batch for each peer, length and kind.
-    latest: FxHashMap<(Destination, usize, Batching), usize>,
+    /// The latest batch for each peer, length, kind and class. Only what a hook has held back comes in pieces.
+    latest: FxHashMap<(Destination, usize, Batching, Class), usize>,
 }
 
 impl OpenPile {
     pub(super) fn push(&mut self, to: Destination, entry: Datagrams) {
         let Pile { batches, entries, .. } = &mut self.pile;
-        let ((datagrams, datagram_len), place) = (entry.size(), entries.len());
-        let batching = entry.bodies().first().map_or(Batching::IfSound, Body::batching);
+        let ((datagrams, datagram_len, bytes), place) = (entry.size(), entries.len());
+        let (batching, class) = match &entry {
+            Datagrams::Train(train) => (train.batching, train.class()),
+            Datagrams::Raw(_) => (Batching::IfSound, Class::MESSAGES),
+        };
         entries.push((entry, None));
-        let latest = self.latest.entry((to, datagram_len, batching)).or_insert(batches.len());
+        let latest =
+            self.latest.entry((to, datagram_len, batching, class)).or_insert(batches.len());
         let has_room = |batch: &&mut Batch| {
             batch.datagrams + datagrams <= GsoBatch::MAX_DATAGRAMS
-                && (1..=MAX_DATAGRAM_BYTES).contains(&datagram_len)
+                && batch.bytes + bytes <= Train::MAX_BYTES
+                && batch.bytes == batch.datagrams * datagram_len
+                && datagram_len > 0
         };
         if let Some(batch) = batches.get_mut(*latest).filter(has_room) {
             entries[std::mem::replace(&mut batch.last, place)].1 = Some(place);
             batch.datagrams += datagrams;
+            batch.bytes += bytes;
         } else {
             *latest = batches.len();
             batches.push(Batch {
                 to,
                 datagrams,
                 datagram_len,
+                bytes,
                 batching,
                 first: place,
                 last: place,

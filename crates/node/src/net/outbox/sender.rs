@@ -108,9 +108,9 @@ impl Sender {
         let datagrams: usize = unsent.batches(pile).map(|batch| batch.datagrams).sum();
         add(&self.counters.dropped, datagrams - unsent.skipped);
         let entries = unsent.batches(pile).flat_map(|batch| pile.entries_of(batch));
-        let bodies = entries.flat_map(Datagrams::bodies).skip(unsent.skipped);
+        let dropped = entries.flat_map(Datagrams::singly).skip(unsent.skipped).flatten();
         let mut waves = self.counters.dropped_waves();
-        waves.extend(bodies.filter_map(Body::first_wave));
+        dropped.for_each(|it| waves.extend(it.bodies().filter_map(Body::first_wave)));
         while waves.len() > DROPPED_WAVES_KEPT {
             waves.pop_first();
         }
@@ -120,15 +120,18 @@ impl Sender {
         let (mut staged, mut skipped) = (ArrayVec::<_, BATCH>::new(), unsent.skipped);
         self.staging.clear();
         for batch in unsent.batches(pile) {
-            let datagrams = batch.datagrams - std::mem::take(&mut skipped);
-            let messages = if self.socket.joins(batch.batching) { 1 } else { datagrams };
+            let skipped = std::mem::take(&mut skipped);
+            let is_joined = self.socket.joins(batch.batching);
+            let messages = if is_joined { 1 } else { batch.datagrams - skipped };
             if self.staging.len() >= STAGED_BYTES || messages > staged.remaining_capacity() {
                 break;
             }
+            let start = self.staging.len() + skipped * batch.datagram_len;
             pile.write_to(batch, &mut self.staging);
-            let bytes = datagrams * batch.datagram_len;
-            let (start, len) = (self.staging.len() - bytes, bytes / messages);
-            staged.extend((0..messages).map(|nth| (batch, start + nth * len, len)));
+            let end = self.staging.len();
+            let len = if is_joined { end - start } else { batch.datagram_len };
+            let starts = (0..messages).map(|nth| start + nth * len);
+            staged.extend(starts.map(|start| (batch, start, len.min(end - start))));
         }
         let messages = staged.iter().map(|&(batch, start, len)| GsoBatch {
             to: self.socket.route(pile.ends(batch).peer),

@@ -3,7 +3,11 @@
 use std::thread;
 
 use bytes::Bytes;
-use kestrel_protocol::{KeyPrefix, MAX_DATAGRAM_BYTES, Message, Nonce, Packet, Topic, VoteBody};
+use kestrel_protocol::{
+    Body, Cluster, Identity, Link, MAX_DATAGRAM_BYTES, Message, Nonce, Time, Topic, Train,
+    Transmit, Uncached, Validator, ValidatorFile, VoteBody,
+};
+use kestrel_shred::{ClusterId, SecretKey};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use super::*;
@@ -25,6 +29,28 @@ fn receive(socket: &Socket, count: usize) -> Vec<Vec<u8>> {
     }
     received.sort();
     received
+}
+
+impl Outbox {
+    fn push_for(&mut self, to: Destination, datagrams: Datagrams, is_bulk: bool) {
+        self.piles[if is_bulk { BULK } else { URGENT }].push(to, datagrams);
+    }
+}
+
+/// The one train in which a link sends these bodies to a peer.
+fn train_of(bodies: impl IntoIterator<Item = Body>) -> Train {
+    let keys = [1, 2].map(|it| SecretKey::from_seed([it; 32]));
+    let listed = (1..).zip(&keys);
+    let listed =
+        listed.map(|(port, it)| Validator::new(it.public(), 1, ([127, 0, 0, 1], port).into()));
+    let cluster =
+        Cluster::new(ValidatorFile::new(ClusterId([7; 32]), 0, listed.collect())).unwrap();
+    let identity = Identity::with_one_key(keys[0].clone(), 0);
+    let mut link = Link::new(cluster.into(), identity, Arc::new(Uncached), Time(1));
+    for body in bodies {
+        link.out.pack_one(Transmit { to: ValidatorIndex(1), body, is_bulk: false });
+    }
+    <[Train; 1]>::try_from(link.trains()).ok().unwrap().into_iter().next().unwrap()
 }
 
 fn bind() -> Socket {
@@ -82,10 +108,27 @@ fn a_vote_passes_the_shreds_that_wait_for_a_send_thread() {
             Default::default(),
         ),
     );
-    let vote = Packet { sender: KeyPrefix(0), tag: 0, body: vote.encode() };
-    outbox.push_for(to, Datagrams::Packet(vote.clone()), false);
+    let vote = train_of([vote.encode()]);
+    outbox.piles[vote.rank as usize].push(to, Datagrams::Train(vote.clone()));
     outbox.flush(OWN_TIME);
-    assert_eq!(outbox.stats().bytes_sent, vote.wire_len() as u64);
+    assert_eq!(outbox.stats().bytes_sent, vote.bytes() as u64);
+}
+
+#[test]
+fn a_train_with_a_shorter_last_datagram_arrives_as_it_was_packed_with_or_without_gso() {
+    let lengths = [1000, 1000, 1000, 500].into_iter().zip(1..);
+    let train = train_of(lengths.map(|(len, byte)| Body::Message(vec![byte; len].into())));
+    let mut expected = Vec::from_iter(train.clone().chain(train.clone()).map(|it| it.to_bytes()));
+    expected.sort();
+    for gso in [true, false] {
+        let socket = Socket::bind(([127, 0, 0, 1], 0).into(), 4 << 20, gso).unwrap();
+        let (peer, mut outbox) = (bind(), Outbox::new(Arc::new(socket), 0));
+        let to = Destination::Address(Ends { peer: peer.address(), own: None });
+        (0..2).for_each(|_| outbox.push_for(to, Datagrams::Train(train.clone()), false));
+        outbox.flush(OWN_TIME);
+        assert_eq!(receive(&peer, 8), expected);
+        assert_eq!(outbox.stats().packets_sent, 8);
+    }
 }
 
 /// Sends `each` datagrams to every one of `count` peers in one turn, and checks what they get.

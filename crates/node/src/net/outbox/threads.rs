@@ -45,7 +45,7 @@ impl Chunk {
         let (mut end, mut bytes, mut time_to_send) = (unsent.start, 0, Duration::ZERO);
         while end < unsent.end && time_to_send < TIME_PER_CHUNK {
             let batch = &pile.batches[end];
-            bytes += batch.bytes().max(batch.datagrams * LEAST_QUEUED_BYTES);
+            bytes += batch.bytes.max(batch.datagrams * LEAST_QUEUED_BYTES);
             (end, time_to_send) = (end + 1, time_to_send + batch.time_to_send());
         }
         let front = Unsent { end, ..*unsent };

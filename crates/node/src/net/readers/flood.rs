@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kestrel_protocol::{
-    Age, Ages, Authenticator, Cluster, Counter, Greeting, Link, Packet, Precedence, Time,
+    Age, Ages, Authenticator, Cluster, Counter, Datagram, Greeting, Link, Precedence, Time,
 };
 
 use super::QUEUED_DATAGRAMS;
@@ -113,16 +113,16 @@ impl Filter {
     /// The verdict on each datagram.
     pub(super) fn judge(&self, inbox: &Inbox, repeats: &Repeats) -> Vec<Verdict> {
         let Self { authenticator, cluster, ages, made_at } = self;
-        let packets = Packet::parse_each(&Vec::from_iter(inbox.datagrams()));
+        let packets = Datagram::parse_each(&Vec::from_iter(inbox.datagrams()));
         let judged = inbox.with_sources().zip(packets).map(|((&source, datagram), packet)| {
             match packet.map(|it| (authenticator.open(cluster, *made_at, &it), it)) {
                 Ok((Some(sender), it)) => {
                     Verdict::of(authenticator.precedence(sender)).at_most(
-                        match ages.of(sender, &it.body) {
+                        match ages.of_datagram(sender, &it) {
                             Age::Old => Verdict::RECORDED,
                             // These are not noted, or a long recording of them would push the recent ones out.
                             Age::Unknown => Verdict::UNDATED,
-                            Age::Recent if repeats.note(it.tag) => Verdict::RECORDED,
+                            Age::Recent if repeats.note(it.head.tag) => Verdict::RECORDED,
                             Age::Recent => Verdict::PASS,
                         },
                     )

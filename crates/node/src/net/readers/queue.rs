@@ -7,7 +7,9 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use kestrel_protocol::{MAX_DATAGRAM_BYTES, Route, UnhashedPacket};
+use kestrel_protocol::{
+    Enveloped, GREATEST_SIZE, MAX_DATAGRAM_BYTES, RawDatagram, Route, UnhashedPacket,
+};
 
 use crate::net::message::Ends;
 
@@ -17,7 +19,10 @@ pub(crate) const DATAGRAMS_PER_BUFFER: usize = 128;
 const KEPT_BUFFERS: usize = 16;
 
 /// A datagram is cut to this length, which still shows that it is too long.
-const KEPT_BYTES: usize = MAX_DATAGRAM_BYTES + 1;
+const KEPT_BYTES: usize = GREATEST_SIZE + 1;
+
+/// A buffer has fewer datagrams if they are longer than usual.
+const BUFFER_BYTES: usize = DATAGRAMS_PER_BUFFER * MAX_DATAGRAM_BYTES;
 
 pub(crate) struct Buffer {
     bytes: Vec<u8>,
@@ -27,7 +32,7 @@ pub(crate) struct Buffer {
 impl Buffer {
     fn new() -> Self {
         Self {
-            bytes: Vec::with_capacity(DATAGRAMS_PER_BUFFER * KEPT_BYTES),
+            bytes: Vec::with_capacity(BUFFER_BYTES),
             datagrams: Vec::with_capacity(DATAGRAMS_PER_BUFFER),
         }
     }
@@ -48,21 +53,26 @@ pub(super) struct Queue {
 }
 
 impl Queue {
-    /// How many datagrams wait.
+    /// How many datagrams wait. A jumbo one counts as several.
     pub(super) fn len(&self) -> usize {
         self.len
     }
 
     pub(super) fn push(&mut self, ends: Ends, datagram: &[u8]) {
         let line = &mut self.lines[usize::from(may_be_owed(datagram))];
-        if line.back().is_none_or(|it| it.datagrams.len() == DATAGRAMS_PER_BUFFER) {
+        let datagram = &datagram[..datagram.len().min(KEPT_BYTES)];
+        let is_full = |it: &Buffer| {
+            it.datagrams.len() == DATAGRAMS_PER_BUFFER
+                || it.bytes.len() + datagram.len() > BUFFER_BYTES
+        };
+        if line.back().is_none_or(is_full) {
             line.push_back(self.spare.pop().unwrap_or_else(Buffer::new));
         }
         let Buffer { bytes, datagrams } = line.back_mut().expect("one has room");
         let start = bytes.len();
-        bytes.extend_from_slice(&datagram[..datagram.len().min(KEPT_BYTES)]);
+        bytes.extend_from_slice(datagram);
         datagrams.push((ends, start..bytes.len()));
-        self.len += 1;
+        self.len += places(datagram);
     }
 
     /// Takes the oldest buffer of the line whose turn it is.
@@ -70,7 +80,9 @@ impl Queue {
         if !self.lines[1 - self.served].is_empty() {
             self.served = 1 - self.served;
         }
-        self.lines[self.served].pop_front().inspect(|it| self.len -= it.datagrams.len())
+        self.lines[self.served]
+            .pop_front()
+            .inspect(|it| self.len -= it.with_ends().map(|it| places(it.1)).sum::<usize>())
     }
 
     pub(super) fn give_back(&mut self, mut used: Buffer) {
@@ -84,9 +96,15 @@ impl Queue {
     }
 }
 
+fn places(datagram: &[u8]) -> usize {
+    datagram.len().div_ceil(MAX_DATAGRAM_BYTES).max(1)
+}
+
+/// Whole shreds come first in their datagram.
 fn may_be_owed(datagram: &[u8]) -> bool {
-    let Ok(UnhashedPacket::Shred { route, .. }) = UnhashedPacket::parse(datagram) else {
-        return false;
-    };
+    let raw = RawDatagram::parse(datagram).ok();
+    let first =
+        raw.and_then(|it| UnhashedPacket::parse(it.head().sender, it.frames().next()?).ok());
+    let Some(UnhashedPacket::Shred { route, .. }) = first else { return false };
     matches!(route, Route::Tree(_) | Route::Head(_)) && route != Route::DIRECT
 }

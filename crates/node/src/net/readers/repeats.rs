@@ -5,12 +5,12 @@
 use std::hash::{BuildHasher, RandomState};
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
-use kestrel_protocol::UnhashedPacket;
+use kestrel_protocol::{Enveloped, RawDatagram};
 
 /// About so many of the latest datagrams are remembered, in 1 MiB.
 const PLACES: usize = 1 << 18;
 
-/// A head sends some shreds twice.
+/// Only datagrams without numbers can be equal, and a network may copy any.
 const HONEST_COPIES: u32 = 2;
 const COPIES_MASK: u32 = 0b11;
 
@@ -70,15 +70,8 @@ impl Repeats {
             of_sample.max(self.latest.note(tag).into())
         };
         datagrams
-            .flat_map(UnhashedPacket::parse)
-            .map(|it| weight(tag_of(&it).wrapping_mul(self.secret)))
+            .flat_map(RawDatagram::parse)
+            .map(|it| weight(it.head().tag.wrapping_mul(self.secret)))
             .sum()
-    }
-}
-
-fn tag_of(packet: &UnhashedPacket) -> u64 {
-    match packet {
-        UnhashedPacket::Shred { tag, .. } | UnhashedPacket::Message { tag, .. } => *tag,
-        UnhashedPacket::Bare(bare) => bare.tag,
     }
 }

@@ -3,9 +3,9 @@
 use std::net::UdpSocket;
 
 use kestrel_protocol::{
-    Authenticator, Body, Cluster, Counter, Greeting, GreetingStep, Identity, KeyPrefix, Message,
-    Nonce, Packet, PathKeys, Probe, Protocol, Recovered, Request, Route, Status, Uncached,
-    Validator, ValidatorFile, guest_pair_key,
+    Authenticator, Body, Cluster, Counter, Greeting, GreetingStep, Identity, Message, Nonce,
+    PathKeys, Probe, Protocol, Recovered, Request, Route, Status, Uncached, Validator,
+    ValidatorFile, guest_pair_key,
 };
 use kestrel_shred::{ClusterId, SecretKey, Shredder, Slot};
 
@@ -124,7 +124,7 @@ fn shreds_to_relay_overtake_a_backlog_and_cannot_starve_it() {
     let set =
         Shredder::new(cluster.id(), key, cluster.settings().coding, Slot(2), None).next_set(b"a");
     let body = Body::Shred(Route::FIRST_WAVE, set.shred(0).into());
-    let shred = Packet { sender: KeyPrefix(0), tag: 0, body }.to_bytes();
+    let shred = node.link.authenticator().seal(node.link.me().unwrap(), body).to_bytes();
     let other = b"other".to_vec();
     let buffers =
         |order: [&Vec<u8>; 4]| order.map(|it| vec![it.clone(); DATAGRAMS_PER_BUFFER]).concat();

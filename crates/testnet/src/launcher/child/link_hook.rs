@@ -1,8 +1,8 @@
 //! A hook between a node and its socket that applies the scenario's network and the node's
 //! misbehaviour.
 //!
-//! A packet from the node passes through its [`Adversary`], if it has one, and then its [`Link`].
-//! The packet waits out its delay here at the sender, and then really crosses the kernel. So a node
+//! A packet from the node passes through its [`Adversary`], if it has one, and then its datagram through its [`Link`].
+//! The datagram waits out its delay here at the sender, and then really crosses the kernel. So a node
 //! that is killed or paused takes its packets in flight with it, which is harsher than a real
 //! network.
 
@@ -11,9 +11,11 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
 
 use arrayvec::ArrayVec;
-use kestrel_adversary::{Adversary, Datagram};
+use kestrel_adversary::{Adversary, Sending, Traffic};
 use kestrel_node::{Hook, Wire};
-use kestrel_protocol::{Body, Cluster, Greeting, Parcel, Time, Transmit, Uncached, ValidatorIndex};
+use kestrel_protocol::{
+    Body, Cluster, Greeting, Parcel, SendRank, Time, Train, Transmit, Uncached, ValidatorIndex,
+};
 use kestrel_scenario::link::{Arrival, Link, Network};
 use kestrel_scenario::script::Script;
 use kestrel_scenario::time::{self, Micros, NEVER, Span};
@@ -25,8 +27,8 @@ use super::{ChildMessage, Tally};
 /// Packets that are all delayed until the same time.
 #[derive(Default)]
 struct Held {
-    parcels: Vec<Parcel>,
-    leaving: Vec<(ValidatorIndex, Datagram)>,
+    trains: Vec<Train>,
+    leaving: Vec<(ValidatorIndex, Traffic)>,
     arriving: Vec<Vec<u8>>,
 }
 
@@ -87,6 +89,12 @@ impl LinkHook {
         (wire.now().0 / 1_000) as Micros - self.genesis
     }
 
+    /// The scenario's node that is `peer`, if it is one.
+    fn node_of(&self, wire: &Wire, peer: ValidatorIndex) -> Option<usize> {
+        let guest = || self.node_at.get(&wire.protocol().guest_address(peer)?).copied();
+        if peer.is_guest() { guest() } else { Some(peer.get()) }
+    }
+
     /// Counts a datagram of `len` bytes, and returns the copies of it that arrive.
     fn travel(
         &mut self,
@@ -102,19 +110,19 @@ impl LinkHook {
         self.link.send(now, to, len).filter(is_up).collect()
     }
 
-    fn send(&mut self, wire: &mut Wire, to: usize, datagram: Datagram) {
+    fn send(&mut self, wire: &mut Wire, to: usize, datagram: Traffic) {
         let arrivals = self.travel(self.now(wire), to, (datagram.body(), datagram.wire_len()));
         for (copy, arrival) in std::iter::repeat_n(datagram, arrivals.len()).zip(arrivals) {
             self.send_copy(wire, to, copy, arrival);
         }
     }
 
-    fn send_copy(&mut self, wire: &mut Wire, to: usize, mut copy: Datagram, arrival: Arrival) {
+    fn send_copy(&mut self, wire: &mut Wire, to: usize, mut copy: Traffic, arrival: Arrival) {
         let peer = ValidatorIndex(to as u32);
         if let Some(damage) = arrival.damage {
             let mut bytes = copy.to_bytes();
             damage.apply(&mut bytes);
-            copy = Datagram::Raw(bytes.into());
+            copy = Traffic::Raw(bytes.into());
         }
         if arrival.at <= self.now(wire) {
             release(wire, peer, copy);
@@ -138,8 +146,12 @@ impl LinkHook {
     }
 
     fn drain_adversary(&mut self, wire: &mut Wire) {
-        while let Some((to, datagram)) = self.adversary.as_mut().and_then(Adversary::poll_send) {
-            self.send(wire, to, datagram);
+        while let Some((node, sending)) = self.adversary.as_mut().and_then(Adversary::poll_send) {
+            let to = ValidatorIndex(node as u32);
+            match sending {
+                Sending::Body(body) => wire.send(Transmit { to, body, is_bulk: false }),
+                Sending::Traffic(traffic) => self.send(wire, node, traffic),
+            }
         }
         while let Some(slot) = self.adversary.as_mut().and_then(Adversary::poll_cheated) {
             // Sending fails only when the process is ending.
@@ -156,10 +168,10 @@ fn crashes(script: &Script, node: usize, peer: usize) -> Box<[Span]> {
     injected.filter(|fault| fault.kind.is_crash()).map(|fault| fault.span).collect()
 }
 
-fn release(wire: &mut Wire, to: ValidatorIndex, datagram: Datagram) {
+fn release(wire: &mut Wire, to: ValidatorIndex, datagram: Traffic) {
     match datagram {
-        Datagram::Packet(packet) => wire.send(Transmit { to, packet, is_bulk: false }),
-        Datagram::Raw(bytes) => wire.send_raw(to, bytes),
+        Traffic::Datagram(datagram) => wire.send_raw(to, datagram.to_bytes().into()),
+        Traffic::Raw(bytes) => wire.send_raw(to, bytes),
     }
 }
 
@@ -168,40 +180,40 @@ impl Hook for LinkHook {
         self.adversary.is_some()
     }
 
-    fn outgoing(&mut self, wire: &mut Wire, transmit: Transmit) {
-        let (now, peer) = (self.now(wire), transmit.to);
-        let guest = || self.node_at.get(&wire.protocol().guest_address(peer)?).copied();
-        let Some(to) = (if peer.is_guest() { guest() } else { Some(peer.get()) }) else {
-            return wire.send(transmit);
-        };
-        match &mut self.adversary {
-            Some(adversary) if peer.is_guest() => adversary.pass_to_guest(now, to, transmit.packet),
-            Some(adversary) => adversary.pass(now, to, transmit.packet),
-            None => return self.send(wire, to, Datagram::Packet(transmit.packet)),
+    fn outgoing(&mut self, wire: &mut Wire, sent: Transmit) {
+        let (now, to) = (self.now(wire), self.node_of(wire, sent.to));
+        let Some((to, adversary)) = to.zip(self.adversary.as_mut()) else { return wire.send(sent) };
+        if !sent.to.is_guest() {
+            adversary.pass(now, to, sent.body);
+        } else if let Some(body) = adversary.pass_to_guest(now, to, sent.body) {
+            wire.send(Transmit { body, ..sent });
         }
         self.drain_adversary(wire);
     }
 
-    /// A shred that waits for many peers is held once. A copy for each would take much of the packet thread's time.
-    fn outgoing_parcel(&mut self, wire: &mut Wire, mut parcel: Parcel) {
-        if self.adversary.is_some() || parcel.to.is_guest() {
-            return parcel.for_each(|transmit| self.outgoing(wire, transmit));
+    fn outgoing_parcel(&mut self, wire: &mut Wire, parcel: Parcel) {
+        match self.adversary {
+            Some(_) => parcel.for_each(|transmit| self.outgoing(wire, transmit)),
+            None => wire.send_parcel(parcel),
         }
-        let (now, to) = (self.now(wire), parcel.to.get());
-        // The scenario's link has already put the packets in their order.
-        parcel.is_bulk = false;
-        while let Some(packet) = parcel.split_first() {
-            let body = &packet.bodies()[0];
-            let arrivals = self.travel(now, to, (Some(body), body.wire_len()));
-            for (copy, arrival) in std::iter::repeat_n(packet, arrivals.len()).zip(arrivals) {
+    }
+
+    /// A shred that waits for many peers is held once. A copy for each would take much of the packet thread's time.
+    fn outgoing_train(&mut self, wire: &mut Wire, mut train: Train) {
+        let Some(to) = self.node_of(wire, train.to) else { return wire.send_train(train) };
+        let now = self.now(wire);
+        self.adversary.iter_mut().for_each(|it| it.note_sent(&train));
+        // The scenario's link puts the datagrams in their order.
+        train.rank = train.rank.min(SendRank::Urgent);
+        while let Some(datagram) = train.split_first() {
+            let arrivals = self.travel(now, to, (datagram.bodies().next(), datagram.bytes()));
+            for (copy, arrival) in std::iter::repeat_n(datagram, arrivals.len()).zip(arrivals) {
                 if arrival.damage.is_some() {
-                    copy.for_each(|it| {
-                        self.send_copy(wire, to, Datagram::Packet(it.packet), arrival)
-                    });
+                    copy.for_each(|it| self.send_copy(wire, to, Traffic::Datagram(it), arrival));
                 } else if arrival.at <= now {
-                    wire.send_parcel(copy);
+                    wire.send_train(copy);
                 } else {
-                    self.held_until(arrival.at).parcels.push(copy);
+                    self.held_until(arrival.at).trains.push(copy);
                 }
             }
         }
@@ -209,7 +221,7 @@ impl Hook for LinkHook {
 
     fn outgoing_greeting(&mut self, wire: &mut Wire, to: SocketAddr, greeting: Greeting) {
         match self.node_at.get(&to) {
-            Some(&node) => self.send(wire, node, Datagram::Raw(greeting.to_bytes().into())),
+            Some(&node) => self.send(wire, node, Traffic::Raw(greeting.to_bytes().into())),
             None => wire.greet(to, greeting),
         }
     }
@@ -231,7 +243,7 @@ impl Hook for LinkHook {
         let now = self.now(wire);
         while let Some(due) = self.held.first_entry().filter(|first| *first.key() <= now) {
             let mut held = due.remove();
-            held.parcels.drain(..).for_each(|parcel| wire.send_parcel(parcel));
+            held.trains.drain(..).for_each(|train| wire.send_train(train));
             held.leaving.drain(..).for_each(|(to, datagram)| release(wire, to, datagram));
             wire.deliver(&Vec::from_iter(held.arriving.iter().map(Vec::as_slice)));
             held.arriving.clear();

@@ -1,0 +1,199 @@
+//! One peer: which of its processes is the live one, the numbers each way, and what they have shown (W3 to W6).
+
+use std::time::Duration;
+
+use smallvec::SmallVec;
+
+use crate::envelope::window::Window;
+use crate::time::{Time, ms};
+use crate::wire::class::Class;
+use crate::wire::datagram::Head;
+use crate::wire::introduction::Introduction;
+use crate::wire::peer_clocks::LONGEST_ROUND_TRIP;
+
+/// A peer is asked which process it is at most this often.
+const PROBE_SPACING: Duration = ms(250);
+
+/// What the paired datagrams of one peer have shown, without the repeats. The sums only grow, whatever restarts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Counts {
+    /// How many datagrams the peer has numbered, as far as the highest number of each class shows.
+    pub numbers: u64,
+    /// How many of them have been handled, and their bytes.
+    pub handled: u64,
+    pub bytes: u64,
+    /// When the latest was handled, and the `time` in its head.
+    pub heard_at: Time,
+    pub latest_time: u32,
+    /// The least that this node's clock was ahead of a datagram's `time`, in wrapping microseconds, since
+    /// [`Lines::take_counts`](super::Lines::take_counts) was last called. It includes the difference of the two clocks.
+    pub least_lag: Option<u32>,
+    /// How often the peer's numbers and its clock have begun anew.
+    pub restarts: u32,
+}
+
+impl Counts {
+    #[inline]
+    fn note(&mut self, now: Time, head: &Head, rise: u64, len: usize) {
+        self.handled += 1;
+        // The first datagram to come may have overtaken others, whose numbers no rise has counted.
+        self.numbers = self.handled.max(self.numbers + rise);
+        self.bytes += len as u64;
+        (self.heard_at, self.latest_time) = (now, head.time);
+        let lag = Head::time_of(now).wrapping_sub(head.time);
+        self.least_lag = self.least_lag.filter(|&least| is_before(least, lag)).or(Some(lag));
+    }
+}
+
+fn is_before(one: u32, other: u32) -> bool {
+    (one.wrapping_sub(other) as i32) < 0
+}
+
+/// What an authentic datagram is to its receiver.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Standing {
+    /// It is new, and between the two live processes.
+    Paired,
+    /// Its frames are used, and it moves no measurement.
+    Unpaired,
+    /// It has come before, or is too old to tell, or is of a process that has been replaced.
+    Repeat,
+    /// The same, while the peer is being asked which process it is. Its answer may look like a repeat.
+    RepeatInDoubt,
+}
+
+/// The numbers of one class.
+struct Stream {
+    class: Class,
+    next: u64,
+    window: Window,
+}
+
+#[derive(Default)]
+pub(super) struct Line {
+    /// The short id of the first process that was heard, until another answers a challenge. It is 0 if there is none.
+    pub(super) process: u32,
+    /// The processes before it, the latest first.
+    former: [u32; 4],
+    /// What the answer to the latest challenge said, and when that challenge was sent.
+    pub(super) introduction: Introduction,
+    answered_for: Time,
+    probed_at: Time,
+    /// When a datagram of `process` last came that was no repeat.
+    fresh_at: Time,
+    receipt_time: Option<u32>,
+    streams: SmallVec<[Stream; 2]>,
+    /// The number at which a class begins.
+    first_number: u64,
+    pub(super) counts: Counts,
+}
+
+impl Line {
+    pub(super) fn numbering_from(first_number: u64) -> Self {
+        Self { first_number, ..Self::default() }
+    }
+
+    #[inline]
+    fn stream(&mut self, class: Class) -> &mut Stream {
+        let place = self.streams.iter().position(|it| it.class == class).unwrap_or_else(|| {
+            self.streams.push(Stream { class, next: self.first_number, window: Window::default() });
+            self.streams.len() - 1
+        });
+        &mut self.streams[place]
+    }
+
+    /// The number for the next datagram of `class` to this peer.
+    #[inline]
+    pub(super) fn take_number(&mut self, class: Class) -> u64 {
+        let stream = self.stream(class);
+        stream.next += 1;
+        stream.next - 1
+    }
+
+    /// No number from this one on has been used.
+    pub(super) fn numbers_end(&self) -> u64 {
+        self.streams.iter().map(|it| it.next).fold(self.first_number, u64::max)
+    }
+
+    /// Notes an authentic, numbered datagram of `len` bytes that has reached the process `own`. Also returns whether
+    /// the peer is to be probed.
+    #[inline]
+    pub(super) fn note(
+        &mut self,
+        now: Time,
+        own: u32,
+        head: &Head,
+        len: usize,
+    ) -> (Standing, bool) {
+        if self.process == 0 {
+            self.process = head.from;
+        }
+        if head.from != self.process {
+            let (must_probe, is_former) =
+                (self.probe_if_due(now), self.former.contains(&head.from));
+            return (if is_former { self.repeat(now) } else { Standing::Unpaired }, must_probe);
+        }
+        let Some(rise) = self.stream(head.class).window.note(head.number) else {
+            // A process that was restored from a snapshot uses its numbers again. Only then is it still answering
+            // challenges while nothing but repeats come of it.
+            if self.answered_for > self.fresh_at {
+                self.count_anew(now);
+                return self.note(now, own, head, len);
+            }
+            let must_probe = now >= self.fresh_at + PROBE_SPACING && self.probe_if_due(now);
+            return (self.repeat(now), must_probe);
+        };
+        self.fresh_at = now;
+        if head.to != own {
+            return (Standing::Unpaired, head.to != 0 && self.probe_if_due(now));
+        }
+        self.counts.note(now, head, rise, len);
+        (Standing::Paired, false)
+    }
+
+    fn repeat(&self, now: Time) -> Standing {
+        let is_asked =
+            self.answered_for < self.probed_at && now < self.probed_at + LONGEST_ROUND_TRIP;
+        if is_asked { Standing::RepeatInDoubt } else { Standing::Repeat }
+    }
+
+    pub(super) fn probe_if_due(&mut self, now: Time) -> bool {
+        let is_due = self.probed_at == Time(0) || now >= self.probed_at + PROBE_SPACING;
+        if is_due {
+            self.probed_at = now;
+        }
+        is_due
+    }
+
+    /// Takes the genuine answer to a challenge that was sent at `asked_at`, unless a later one has been answered.
+    pub(super) fn introduce(&mut self, now: Time, asked_at: Time, introduction: Introduction) {
+        if asked_at <= self.answered_for {
+            return;
+        }
+        (self.answered_for, self.introduction) = (asked_at, introduction);
+        let earlier = std::mem::replace(&mut self.process, introduction.process.short());
+        if earlier != 0 && earlier != self.process {
+            self.former.rotate_right(1);
+            self.former[0] = earlier;
+            self.count_anew(now);
+        }
+    }
+
+    fn count_anew(&mut self, now: Time) {
+        self.streams.iter_mut().for_each(|stream| stream.window = Window::default());
+        (self.fresh_at, self.receipt_time) = (now.max(self.answered_for), None);
+        self.counts.least_lag = None;
+        self.counts.restarts = self.counts.restarts.wrapping_add(1);
+    }
+
+    /// Notes a receipt in a paired datagram with this `time`, and returns whether no later one has come.
+    pub(super) fn note_receipt(&mut self, time: u32) -> bool {
+        let overtaken_by = |latest: u32| Duration::from_micros(latest.wrapping_sub(time).into());
+        let is_overtaken =
+            self.receipt_time.is_some_and(|it| overtaken_by(it) < LONGEST_ROUND_TRIP);
+        if !is_overtaken {
+            self.receipt_time = Some(time);
+        }
+        !is_overtaken
+    }
+}

@@ -1,0 +1,136 @@
+//! The receiving half: it checks a datagram's head and number, and says what becomes of each frame.
+
+use bytes::Bytes;
+
+use crate::cluster::Cluster;
+use crate::cluster::auth::Authenticator;
+use crate::cluster::epoch::ValidatorIndex;
+use crate::envelope::halves::{BACK, FRONT, Halves};
+use crate::envelope::line::Standing;
+use crate::envelope::lines::Lines;
+use crate::io::counters::Counter;
+use crate::time::Time;
+use crate::wire::datagram::{Enveloped, FIRST_TAGGED_TYPE};
+use crate::wire::message::{Message, RECEIPT};
+use crate::wire::packet::{KeyPrefix, Packet, UnhashedPacket};
+
+/// A datagram whose head is authentic, and with it every message. Its shreds may have been altered.
+#[derive(Clone, Copy, Debug)]
+pub struct Arrival {
+    pub from: ValidatorIndex,
+    sender: KeyPrefix,
+    standing: Standing,
+    time: u32,
+    at: Time,
+}
+
+impl Arrival {
+    /// Whether it has come before, or is too old to tell, or is of a process that has been replaced (W4).
+    pub fn is_repeat(&self) -> bool {
+        matches!(self.standing, Standing::Repeat | Standing::RepeatInDoubt)
+    }
+}
+
+/// What becomes of a frame.
+pub enum Taken<'a> {
+    /// It is for the layers above.
+    Packet(UnhashedPacket<'a>),
+    /// It was the half that this whole shred lacked.
+    Joined(Packet),
+    /// That is the end of it.
+    Counted(Counter),
+}
+
+/// What the core must hear of.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Notice {
+    /// The peer is to be asked which process it is (W3).
+    Doubt(ValidatorIndex),
+    /// The latest receipt of a peer, as an encoded message, with the `time` of its datagram and when that came.
+    Receipt { from: ValidatorIndex, message: Bytes, time: u32, at: Time },
+}
+
+pub struct Unpacker {
+    lines: Lines,
+    halves: Halves,
+    /// Its owner drains these after each batch of datagrams, which bounds them.
+    notices: Vec<Notice>,
+}
+
+impl Unpacker {
+    pub fn new(lines: Lines) -> Self {
+        Self { lines, halves: Halves::default(), notices: Vec::new() }
+    }
+
+    /// Checks the head of `datagram`, and notes its number; `None` if it is not authentic.
+    #[inline]
+    pub fn open(
+        &mut self,
+        auth: &Authenticator,
+        cluster: &Cluster,
+        now: Time,
+        datagram: &impl Enveloped,
+    ) -> Option<Arrival> {
+        let (from, head) = (auth.open_head(cluster, now, datagram)?, datagram.head());
+        let (own, len) = (self.lines.process, datagram.wire_len());
+        let (standing, must_probe) = match head.from == 0 || from.is_guest() {
+            true => (Standing::Unpaired, false),
+            false => self.lines.with(from, |line| line.note(now, own, head, len)),
+        };
+        if must_probe {
+            self.notices.push(Notice::Doubt(from));
+        }
+        Some(Arrival { from, sender: head.sender, standing, time: head.time, at: now })
+    }
+
+    /// Takes one frame of a datagram that has been opened, from its type on.
+    #[inline]
+    pub fn take<'a>(&mut self, arrival: &Arrival, frame: &'a [u8]) -> Taken<'a> {
+        match UnhashedPacket::parse(arrival.sender, frame) {
+            Ok(UnhashedPacket::Message { .. }) => self.take_message(arrival, frame),
+            // Even in a repeat, since the earlier copy's payloads may have been altered (W5).
+            Ok(shred) => Taken::Packet(shred),
+            Err(why) => Taken::Counted(why.into()),
+        }
+    }
+
+    fn take_message<'a>(&mut self, arrival: &Arrival, bytes: &'a [u8]) -> Taken<'a> {
+        let &Arrival { from, sender, standing, time, at } = arrival;
+        let packet = Taken::Packet(UnhashedPacket::Message { sender, bytes });
+        Taken::Counted(match bytes[0] {
+            _ if standing == Standing::RepeatInDoubt && Message::may_answer_probe(bytes) => {
+                return packet;
+            }
+            _ if arrival.is_repeat() => Counter::PacketReplayed,
+            FRONT | BACK => return self.take_half(arrival, bytes),
+            RECEIPT
+                if standing == Standing::Paired
+                    && self.lines.with(from, |line| line.note_receipt(time)) =>
+            {
+                let message = Bytes::copy_from_slice(bytes);
+                self.notices.push(Notice::Receipt { from, message, time, at });
+                Counter::PacketMessage
+            }
+            RECEIPT => Counter::PacketUnsolicited,
+            FIRST_TAGGED_TYPE.. => Counter::PacketUnknownFrame,
+            _ => return packet,
+        })
+    }
+
+    fn take_half(&mut self, arrival: &Arrival, half: &[u8]) -> Taken<'static> {
+        let whole = match self.halves.join(arrival.at, arrival.from, half) {
+            Ok(Some(whole)) => whole,
+            Ok(None) => return Taken::Counted(Counter::PacketHalf),
+            Err(_) => return Taken::Counted(Counter::PacketMalformed),
+        };
+        match UnhashedPacket::parse(arrival.sender, &whole) {
+            Ok(shred) => Taken::Joined(shred.finish()),
+            Err(why) => Taken::Counted(why.into()),
+        }
+    }
+
+    /// What has come up for the core since the last call.
+    pub fn notices(&mut self) -> Vec<Notice> {
+        std::mem::take(&mut self.notices)
+    }
+}

@@ -1,0 +1,70 @@
+//! The link's own ends of the [envelope](crate::envelope), and the probes that find out which process a peer is (W3).
+
+use crate::cluster::epoch::ValidatorIndex;
+use crate::envelope::{Notice, Train};
+use crate::io::env::Env;
+use crate::io::outputs::{Outputs, Transmit};
+use crate::io::run::Parcel;
+use crate::wire::introduction::Introduction;
+use crate::wire::message::{Message, Probe};
+use crate::wire::nonce::Nonce;
+
+impl Outputs {
+    /// Has `parcel` leave with the next [`Self::flush`].
+    pub fn pack(&mut self, parcel: Parcel) {
+        self.packer.push(parcel);
+    }
+
+    /// The same for a body that a test rig has passed on or made. One for a guest that has gone is dropped.
+    pub fn pack_one(&mut self, Transmit { to, body, is_bulk }: Transmit) {
+        if !to.is_guest() || self.guests().get(to).is_some() {
+            self.pack(Parcel::of_body(self.authenticator(), to, body, is_bulk, self.sizes.of(to)));
+        }
+    }
+
+    /// Gives `send` the datagrams for all that has been packed. A driver calls this once in a turn.
+    pub fn flush(&mut self, env: &Env, send: impl FnMut(Train)) {
+        self.packer.flush(&env.cluster, env.now, |_| None, send);
+    }
+
+    /// Acts on what an [`Unpacker`](crate::envelope::Unpacker) has found.
+    pub fn take_notice(&mut self, env: &Env, notice: Notice) {
+        match notice {
+            Notice::Doubt(peer) => self.ask_for_process(env, peer),
+            Notice::Receipt { .. } => {}
+        }
+    }
+
+    /// Anyone with a recording can draw this probe, so a silent address pays for it from its allowance (T4).
+    fn ask_for_process(&mut self, env: &Env, peer: ValidatorIndex) {
+        let nonce = self.nonce(env);
+        let probe = Probe { challenge: self.process_challenge(peer, nonce), report_for: None };
+        self.send_unchallenged(env, peer, &Message::Probe(nonce, probe));
+    }
+
+    /// The answer to such a probe is kept out of the table of peers, where it would put off the next report.
+    fn process_challenge(&self, peer: ValidatorIndex, nonce: Nonce) -> u64 {
+        self.peers.mac(("process", peer.0, nonce.0))
+    }
+
+    /// Learns from the genuine answer to any probe which process `from` is. Returns whether the probe asked only that.
+    pub(crate) fn take_introduction(
+        &mut self,
+        env: &Env,
+        from: ValidatorIndex,
+        (nonce, challenge): (Nonce, u64),
+        introduction: Introduction,
+    ) -> bool {
+        if from.is_guest() {
+            return false;
+        }
+        let asked_only_that = challenge == self.process_challenge(from, nonce);
+        if asked_only_that
+            || challenge == self.peers.challenge(from, nonce)
+            || challenge == self.peers.gauge_challenge(from, nonce)
+        {
+            self.lines.introduce(env.now, from, nonce.time(), introduction);
+        }
+        asked_only_that
+    }
+}
