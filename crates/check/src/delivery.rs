@@ -1,9 +1,10 @@
 //! Measures what becomes of the offered bytes, in the whole run and in each window. Unlike the
 //! promises, these figures tell a block that was refused from one that was signed and came late.
 
+use kestrel_scenario::record::RecordEvent;
 use kestrel_scenario::scenario::Window;
 use kestrel_scenario::script::ON_TIME;
-use kestrel_scenario::time::{self, SECOND, Span};
+use kestrel_scenario::time::{self, Micros, SECOND, Span};
 
 use crate::costs::live_nodes;
 use crate::history::Run;
@@ -37,8 +38,25 @@ fn measure_window(run: &Run, blocks: &[Measured], index: usize, window: &Window)
             signed.map(|it| Some(it.last_shred? - script.last_byte_at(it.slot))),
         ),
         on_time_after_ms: (mended < span.until).then(|| time::to_ms(mended - span.from)),
+        vote_beyond_path_ms: percentiles(waits_of_votes(run, span).map(Some)),
         control_packets_per_second: control as f64 / live.len() as f64 / seconds(span),
     }
+}
+
+/// How much longer than their paths the votes took that were sent in `span`, between nodes that no fault has picked.
+fn waits_of_votes(run: &Run, span: Span) -> impl Iterator<Item = Micros> {
+    let is_untouched = |node: usize| run.nodes[node].touches.is_empty();
+    let receivers = (0..run.nodes.len()).filter(move |&it| is_untouched(it));
+    receivers.flat_map(move |to| {
+        run.nodes[to].entries.iter().filter_map(move |&(at, event)| match *event {
+            RecordEvent::Vote { from, after }
+                if span.contains(at - after) && is_untouched(from) =>
+            {
+                Some(after - run.script.world.one_way(from, to))
+            }
+            _ => None,
+        })
+    })
 }
 
 fn measure(run: &Run, blocks: &[&Measured], span: Span) -> Delivery {

@@ -5,12 +5,14 @@
 //! are waiting, and another thread answers queries one at a time. The protocol bounds both queues.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use kestrel_protocol::{
     Answer, Dropped, KeeperResult, KeeperTask, KeptLine, Query, Write, WriteFailed,
 };
 use kestrel_scenario::rng::Rng;
-use kestrel_shred::{Lanes, SignedHeader};
+use kestrel_scenario::script::Script;
+use kestrel_shred::SignedHeader;
 use kestrel_testkit::ModelStore;
 
 use crate::memo::Meter;
@@ -18,6 +20,8 @@ use crate::rates::{self, Nanos};
 
 pub(crate) struct SimDisk {
     pub store: ModelStore,
+    script: Arc<Script>,
+    node: usize,
     /// How many `disk-full` faults are in force.
     pub full: usize,
     /// Each queued write, with its start and end times. A write takes effect only at its end.
@@ -33,16 +37,22 @@ fn transfer(bytes: usize) -> Nanos {
 }
 
 impl SimDisk {
-    pub fn new(lanes: Lanes) -> Self {
-        let store = ModelStore::with_lanes(lanes);
+    pub fn new(script: Arc<Script>, node: usize) -> Self {
         Self {
-            store,
+            store: ModelStore::with_lanes(script.lanes()),
+            script,
+            node,
             full: 0,
             writes: VecDeque::new(),
             answers: VecDeque::new(),
             kept: Vec::new(),
             keeper_task: None,
         }
+    }
+
+    /// How long a sync takes that begins `at` that time.
+    fn sync(&self, at: Nanos) -> Nanos {
+        rates::SYNC + self.script.sync_delay(self.node, at.div_euclid(rates::MICRO)) * rates::MICRO
     }
 
     /// Queues a write behind those that are waiting.
@@ -59,7 +69,7 @@ impl SimDisk {
             }
             Write::Discard(_) => 0,
             _ if waiting.any(|(.., earlier)| is_durable(earlier)) => 0,
-            _ => rates::SYNC,
+            _ => self.sync(busy_until),
         };
         self.writes.push_back((busy_until, busy_until + cost, write));
     }
@@ -87,7 +97,7 @@ impl SimDisk {
 
     /// Begins a task on the keeper's file, which takes one sync.
     pub fn keep(&mut self, now: Nanos, task: KeeperTask) {
-        self.keeper_task = Some((now + rates::SYNC, task));
+        self.keeper_task = Some((now + self.sync(now), task));
     }
 
     /// Its result, if it has ended by `now`.

@@ -39,6 +39,8 @@ pub struct WindowReport {
     /// The time from its start until no more of its blocks is refused, or takes over 1 s from its last
     /// byte to reach 99% of the nodes. It is `None` if a block of its last slot still does.
     pub on_time_after_ms: Option<f64>,
+    /// For the votes that were sent in it and came: how much longer they took than their paths.
+    pub vote_beyond_path_ms: Percentiles,
     /// The mean of the control packets that a live node sent, for all lanes.
     pub control_packets_per_second: f64,
 }

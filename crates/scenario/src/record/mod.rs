@@ -84,6 +84,8 @@ pub enum RecordEvent {
     Capacity { bytes_per_second: u64 },
     /// The node signed the first set of its block. This is recorded only for clients that are not scripted.
     Signed { slot: Slot },
+    /// A vote came, which the node `from` had been given so many microseconds before.
+    Vote { from: usize, after: Micros },
     /// The publish call failed.
     PublishFailed { slot: Slot, error: String },
     /// Call: the node is told the root. This is recorded when the call is made, not when it

@@ -64,7 +64,7 @@ pub enum FaultKind {
         #[serde(default)]
         one_way: bool,
     },
-    /// The nodes' links get worse, or their processors get slower.
+    /// The nodes' links get worse, or their processors or disks get slower.
     Slow {
         /// The delay that is added to the one-way time.
         #[serde(default)]
@@ -77,6 +77,9 @@ pub enum FaultKind {
         link_mbit: u32,
         /// The share of its usual speed at which the node's packet thread runs, if it is slowed.
         cpu_share: Option<f64>,
+        /// How much longer each sync of its disk takes, if it is slowed. A sync ends with the fault at the latest.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        sync_ms: Option<u32>,
     },
     /// Every link loses packets differently from the rest of the run. No node is picked.
     Weather {
@@ -408,7 +411,7 @@ impl FaultKind {
 
     /// Whether the picked nodes' paths grow longer, and they lose no more and carry no less.
     pub fn only_delays(self) -> bool {
-        matches!(self, Self::Slow { link_mbit: 0, loss: 0.0, cpu_share: None, .. })
+        matches!(self, Self::Slow { link_mbit: 0, loss: 0.0, cpu_share: None, sync_ms: None, .. })
     }
 
     /// Whether the picked nodes are wrong about which slot is running.

@@ -81,6 +81,18 @@ impl Script {
         shares.fold(1.0, f64::min) * self.scenario.validators.cpu_share.unwrap_or(1.0)
     }
 
+    /// How much longer a sync takes that `node` begins at time `at`, for its injected `slow` faults.
+    pub fn sync_delay(&self, node: usize, at: Micros) -> Micros {
+        let injected = self.faults_of(node).filter(|(_, it)| it.external_margin.is_none());
+        let delays = injected.filter_map(|(_, fault)| match fault.kind {
+            FaultKind::Slow { sync_ms, .. } if fault.span.contains(at) => {
+                Some(time::from_ms(sync_ms?.into()).min(fault.span.until - at))
+            }
+            _ => None,
+        });
+        delays.max().unwrap_or(0)
+    }
+
     /// The longest that a packet may take to or from `node` during `span`, before jitter and queues.
     pub fn longest_path(&self, node: usize, span: Span) -> Micros {
         let added = |node: usize| {

@@ -221,6 +221,7 @@ fn kind(rng: &mut Rng) -> FaultKind {
             loss: one_of(rng, &[0.0, 0.2, 0.5]),
             link_mbit: one_of(rng, &[0, 5, 100]),
             cpu_share: None,
+            sync_ms: None,
         },
         8 => FaultKind::DiskFull {},
         9 => FaultKind::Withhold { every: 1, lie: false, clique: false },

@@ -73,3 +73,36 @@ fn a_heeding_client_cuts_each_block_to_the_advice() {
         assert_eq!(len, advice.unwrap().min(record.script.wanted_len(slot) as u64));
     }
 }
+
+#[test]
+fn votes_are_timed_beyond_their_paths_and_wait_behind_a_surge() {
+    let scenario = Scenario::parse(SURGE).unwrap().set("validators.votes_per_second=20").unwrap();
+    let options = Options { threads: NonZeroUsize::new(1), events: None };
+    let run =
+        kestrel_sim::run(scenario.set("blocks.client=heedless").unwrap(), &options, |_, _| {});
+    let report = check(&run.unwrap().record);
+    let [calm, surge] = [0, 1].map(|it| report.windows[it].vote_beyond_path_ms);
+    assert!((0.0..5.0).contains(&calm.p50.unwrap()), "{calm:?}");
+    assert!(surge.max > Some(50.0), "{surge:?}");
+}
+
+#[test]
+fn a_hung_disk_holds_up_its_nodes_blocks_until_the_fault_ends() {
+    let scenario = "
+        slots = 10
+        validators.count = 4
+        blocks.size = '20kB'
+        fault = [{ kind = 'slow', pick = 'nodes:3', sync_ms = 60000, from_slot = 2, until_slot = 6 }]
+    ";
+    let options = Options { threads: NonZeroUsize::new(1), events: None };
+    let record =
+        kestrel_sim::run(Scenario::parse(scenario).unwrap(), &options, |_, _| {}).unwrap().record;
+    let completed = |node, from, until| {
+        let span = record.script.time_of(from)..record.script.time_of(until);
+        let entries =
+            record.parts[0].entries.iter().filter(|it| it.node == node && span.contains(&it.at));
+        entries.filter(|it| matches!(it.event, RecordEvent::Complete { .. })).count()
+    };
+    assert_eq!(completed(3, 2.5, 6.0), 0);
+    assert!(completed(0, 2.5, 6.0) >= 2 && completed(3, 6.0, 6.5) >= 2);
+}

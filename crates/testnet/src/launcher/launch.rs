@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kestrel_scenario::record::{Mode, Record, Recorder};
+use kestrel_scenario::scenario::FaultKind;
 use kestrel_scenario::script::Script;
 use kestrel_scenario::time::{MILLI, Micros};
 use tokio::net::UdpSocket;
@@ -63,6 +64,13 @@ pub fn launch(script: Arc<Script>, options: &Options) -> Result<Cluster, Cluster
     }
     if !script.scenario.blocks.client.is_scripted() {
         return Err(ClusterError::ReactingClient);
+    }
+    if script.scenario.validators.votes_per_second.is_some() {
+        return Err(ClusterError::OnlySimulated("validators.votes_per_second"));
+    }
+    let mut injected = script.faults.iter().filter(|it| it.external_margin.is_none());
+    if injected.any(|it| matches!(it.kind, FaultKind::Slow { sync_ms: Some(_), .. })) {
+        return Err(ClusterError::OnlySimulated("sync_ms"));
     }
     let Some(share) = &options.share else { return launch_alone(&script, options) };
     let addresses = Addresses::resolve(&share.hosts)?;

@@ -90,6 +90,9 @@ pub enum ClusterError {
         "the scenario has a `blocks.client` that reacts to its node, which only `kestrel sim` can run"
     )]
     ReactingClient,
+    /// A real node's client sends no votes, and its disk is the machine's.
+    #[error("the scenario has `{0}`, which only `kestrel sim` can run")]
+    OnlySimulated(&'static str),
     /// The record could not be written.
     #[error(transparent)]
     Record(#[from] RecordError),
