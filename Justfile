@@ -48,6 +48,10 @@ list-long-tests:
     sed -nE 's/.*<testcase name="([^"]*)".* time="([0-9.]*)".*/\2 \1/p' target/nextest/default/junit.xml \
         | awk '$1 >= 3 { print $2 }' | LC_ALL=C sort -u >.config/long-tests.txt
 
+# Run the coder's tests on an emulated ARM processor. Needs `just install-tools arm`.
+test-arm *args:
+    .ci/test-arm "$@"
+
 # Run the examples in the API documentation and the README.
 test-docs:
     cargo test --workspace --locked --doc

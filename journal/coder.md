@@ -37,7 +37,7 @@ of each kind, so the short last sets too. Padded data counts as known zeros, and
 | Wider shapes, such as 96:160, as 2×2 matrices over the subfield | Not built. `reed-solomon-simd` is light and is needed as the tests' reference, so it keeps them. For those rules the command lost Commonware's faster rebuild. |
 | A portable path that masks and adds each bit of a byte | Kept. |
 | A portable path on bit planes (`92caa7eb`) | I guessed that it would be three times faster. It took 1,330 µs, and 1,170 with more inlining, against 885. |
-| NEON | Not built, since nothing here could compile or run it. Both libraries have it, so **ARM is probably slower than it was**, most of all in encoding. It would be one more `impl Vectors`, like that for AVX2. |
+| NEON | Built later, as one more `impl Vectors` like that for AVX2. Under `qemu-aarch64` it gives the bytes of `reed-solomon-simd` for every shape that the tests try (`just test-arm`, 15 s on three threads). A prototype with the same look-ups rebuilt a set in 1.56 million instructions, against 7.58 million for the portable coder. **It has not been timed on a real processor.** |
 
 ## Fast by default
 

@@ -10,7 +10,10 @@ mod fft;
 #[cfg(target_arch = "x86_64")]
 mod gfni;
 mod library;
+#[cfg(all(target_arch = "aarch64", target_feature = "neon"))]
+mod neon;
 mod plan;
+#[cfg(any(test, not(all(target_arch = "aarch64", target_feature = "neon"))))]
 mod portable;
 mod subfield;
 #[cfg(test)]
@@ -41,5 +44,8 @@ pub(crate) fn complete(slab: &mut Slab, held: &Held) {
     } else if let Some(avx2) = avx2::Avx2::detect() {
         return avx2.run(plan);
     }
+    #[cfg(all(target_arch = "aarch64", target_feature = "neon"))]
+    neon::Neon.run(plan);
+    #[cfg(not(all(target_arch = "aarch64", target_feature = "neon")))]
     portable::Portable.run(plan);
 }

@@ -19,6 +19,8 @@ fn paths(shape: Shape) -> Vec<Path> {
     let mut paths: Vec<Path> = vec![("the chosen path", Box::new(complete))];
     if is_in_subfield(shape) {
         paths.push(path("portable", portable::Portable));
+        #[cfg(all(target_arch = "aarch64", target_feature = "neon"))]
+        paths.push(path("NEON", neon::Neon));
         #[cfg(target_arch = "x86_64")]
         {
             paths.extend(avx2::Avx2::detect().map(|cpu| path("AVX2", cpu)));
