@@ -19,6 +19,7 @@ use tokio::sync::watch;
 use crate::client::mailbox::{self, Mail, Mailbox, Mailer};
 use crate::config::Config;
 use crate::disk::history::{LargestBlock, Mover};
+use crate::disk::queue::Writes;
 use crate::disk::reads::{Job, Reads};
 use crate::disk::reporter::Reporter;
 use crate::disk::steps::{self, Scrub};
@@ -73,7 +74,7 @@ pub struct Turn {
 struct Queues {
     shares_key: bool,
     turn: Turn,
-    writes: Sender<Write>,
+    writes: Writes,
     queries: Sender<Query>,
     jobs: VecDeque<kestrel_protocol::Job>,
     keeper_task: Option<KeeperTask>,
@@ -99,8 +100,8 @@ impl Host for Queues {
         self.turn.events.push(event.clone());
     }
 
-    fn write(&mut self, write: Write, _: bool) {
-        let _ = self.writes.send(write);
+    fn write(&mut self, write: Write, awaited: bool) {
+        self.writes.push(write, awaited);
     }
 
     fn query(&mut self, query: Query) {
@@ -152,7 +153,6 @@ pub struct SteppedNode {
     store: Store,
     compute: Arc<dyn TreeCompute>,
     reporter: Reporter,
-    writes: Receiver<Write>,
     queries: Receiver<Query>,
     archive_queues: steps::ArchiveQueues,
     archive_queries: Receiver<Query>,
@@ -178,7 +178,6 @@ impl SteppedNode {
         let Opened { mut store, protocol, tenure } =
             open(&config, key, seed, compute.clone(), || (now, wall))?;
         let (mailer, mailbox) = mailbox::new().map_err(StartError::Threads)?;
-        let (write_sender, writes) = crossbeam_channel::unbounded();
         let (query_sender, queries) = crossbeam_channel::unbounded();
         let (archive_sender, archive_queries) =
             crossbeam_channel::bounded(steps::MAX_ARCHIVE_QUERIES);
@@ -202,7 +201,7 @@ impl SteppedNode {
         let queues = Queues {
             shares_key: config.hook.is_some_and(|hook| hook.shares_key()),
             turn: Turn::default(),
-            writes: write_sender,
+            writes: Writes::default(),
             queries: query_sender,
             jobs: VecDeque::new(),
             keeper_task: None,
@@ -224,7 +223,6 @@ impl SteppedNode {
             store,
             compute,
             reporter: Reporter(Arc::new(move |result| mailer.post(Mail::Disk(result)))),
-            writes,
             queries,
             archive_queues: steps::ArchiveQueues::new(archive_sender, download_sender),
             archive_queries,
@@ -264,7 +262,7 @@ impl SteppedNode {
     /// Whether anything is in the worker's queue.
     pub fn has_work(&self, worker: Worker) -> bool {
         !match worker {
-            Worker::Write => self.writes.is_empty(),
+            Worker::Write => self.core.host.writes.len() == 0,
             Worker::Serve => self.queries.is_empty(),
             Worker::ServeArchived => self.archive_queries.is_empty(),
             Worker::Download => self.downloads.is_empty(),
@@ -290,8 +288,14 @@ impl SteppedNode {
         };
         match worker {
             Worker::Write => {
-                if let Ok(first) = self.writes.try_recv() {
-                    steps::write(&mut self.store, first, &self.writes, reporter);
+                // A stepped node has no beat. It takes turns, so that both ways to record a slot are tried.
+                let writes = &mut self.core.host.writes;
+                if writes.len() > 0 {
+                    steps::write(
+                        &mut self.store,
+                        writes.take(writes.len().is_multiple_of(2)),
+                        reporter,
+                    );
                 }
             }
             Worker::Serve => {

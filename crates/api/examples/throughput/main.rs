@@ -56,6 +56,9 @@ struct Options {
     /// The blocks that `forget` keeps.
     #[arg(long, default_value_t = 1000)]
     keep: u64,
+    /// The link that each validator declares, by which leaders and servers pace themselves.
+    #[arg(long, default_value_t = 0)]
+    link_mbit: u32,
     /// Also print each node's counters.
     #[arg(long)]
     counters: bool,

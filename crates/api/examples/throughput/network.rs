@@ -31,7 +31,8 @@ impl Network {
         let (mut validators, mut sockets) = (Vec::new(), Vec::new());
         for index in 0..options.peers + others {
             let (socket, stake) = (UdpSocket::bind("127.0.0.1:0")?, (index < options.peers).into());
-            validators.push(Validator::new(key(index).public(), stake, socket.local_addr()?));
+            let validator = Validator::new(key(index).public(), stake, socket.local_addr()?);
+            validators.push(Validator { link_mbit: options.link_mbit, ..validator });
             sockets.push(socket);
         }
         let past_ms = past_slots * u64::from(options.slot_ms);

@@ -1,6 +1,6 @@
 //! The threads that wait for the disk, so that the packet thread never does.
 //!
-//! The write thread applies the protocol's writes, in order. The serve thread answers peers'
+//! The write thread applies the protocol's writes, in [batches](queue). The serve thread answers peers'
 //! queries. The read thread reads for clients, and scrubs the store in between. The protocol bounds
 //! its queued writes and queries, and each client call or stream has one read queued at a time.
 //!
@@ -9,6 +9,7 @@
 
 pub(crate) mod closing;
 pub(crate) mod history;
+pub(crate) mod queue;
 pub(crate) mod reads;
 pub(crate) mod reporter;
 pub(crate) mod steps;

@@ -4,16 +4,12 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use crossbeam_channel::{Receiver, Sender};
+use crossbeam_channel::Sender;
 use kestrel_protocol::{Compute, Precedence, Query, ValidatorIndex, Write};
 use kestrel_shred::{SetId, Slot};
 use kestrel_store::{Download, Plan, Presence, Reader, Rechecker, Scrubber, Store};
 
 use crate::disk::reporter::{DiskResult, Reporter};
-
-/// The most writes that are applied as one batch. None is acknowledged until the whole batch is
-/// done.
-const WRITES_AT_ONCE: usize = 256;
 
 /// The least pause before the scrub's first two rounds. It then doubles up to the second value, so that a node with few
 /// blocks does not spend its time on reading the same ones.
@@ -76,26 +72,13 @@ impl ArchiveQueues {
     }
 }
 
-/// Applies `first` and the writes that are queued behind it. Returns whether they were all from the
-/// middle of a block, so that more will come.
-pub(crate) fn write(
-    store: &mut Store,
-    first: Write,
-    queue: &Receiver<Write>,
-    reporter: &Reporter,
-) -> bool {
-    let writes = Vec::from_iter([first].into_iter().chain(queue.try_iter()).take(WRITES_AT_ONCE));
+/// Applies a batch of writes and answers it. Then it prepares for the next, while nobody waits.
+pub(crate) fn write(store: &mut Store, writes: Vec<Write>, reporter: &Reporter) {
     let started = Instant::now();
     let results = store.apply(&writes);
     let took = started.elapsed();
-    let more_will_come = writes.iter().all(is_mid_block) && queue.is_empty();
     reporter.report(DiskResult::Written { writes, results, took });
-    more_will_come
-}
-
-pub(super) fn is_mid_block(write: &Write) -> bool {
-    write.witness().is_some()
-        || matches!(write, Write::Set(set) if set.header().number > 0 && !set.header().last)
+    store.write_ahead();
 }
 
 /// Answers a peer's query from the local disk or from what has been downloaded, or passes it on to `archive`.

@@ -13,7 +13,7 @@ use crate::format::folder::Name;
 use crate::format::frame::Found;
 use crate::format::identity::Identity;
 use crate::format::record::Record;
-use crate::format::segment::Position;
+use crate::format::segment::{Position, Source};
 use crate::io::buffer::{self, Buffer, PAGE};
 use crate::io::disk::Access;
 use crate::read::reader::Reader;
@@ -98,32 +98,44 @@ impl Round {
         self.left.last().map(|&(name, _)| name)
     }
 
-    /// Checks a few pages, and returns how many bytes it has read.
-    pub fn step(&mut self, shared: &Shared, flaws: &mut Vec<Flaw>) -> u64 {
+    /// Checks a few pages, and returns how many bytes those have. What is sound in `quick` is not read from the folder.
+    pub fn step(&mut self, shared: &Shared, quick: &dyn Source, flaws: &mut Vec<Flaw>) -> u64 {
         let Some((name, from)) = self.left.pop() else { return 0 };
-        let (mut pages, mut epochs, mut found) = (Vec::new(), Vec::new(), Vec::new());
-        let mut unfolder = Unfolder::default();
+        let mut listed = Listed::default();
         let next = match name {
             Name::Segment(segment) => {
                 let at = Position { segment, offset: from };
-                frame_pages(shared, &mut unfolder, at, &mut pages, &mut epochs, &mut found)
+                match listed.add_frames(shared, quick, at) {
+                    Ok(next) if listed.found.is_empty() => Ok(next),
+                    _ => {
+                        listed = Listed::default();
+                        listed.add_frames(shared, &shared.folder, at)
+                    }
+                }
             }
             _ => page_count(shared, name).map(|count| {
                 let numbers = from..count.min(from + STEP);
-                pages.extend(
+                listed.pages.extend(
                     numbers.map(|it| [it, count + it].map(|it| u64::from(it) * PAGE as u64)),
                 );
                 Some(from + STEP).filter(|&next| next < count)
             }),
         };
+        let Listed { mut pages, epochs, mut found, mut unfolder } = listed;
         self.left.extend(next.iter().flatten().map(|&next| (name, next)));
         found.extend(next.err().map(Flaw::from));
         let mut checked = pages.len();
         if let Name::Segment(segment) = name {
-            // Holes are made only after a fold, so in this order none passes for damage.
             let (folder, key) = (&shared.folder, shared.folder.key(name));
-            let lacks_copy = |copies: &_| compare(shared, name, &[*copies], Access::Read).is_err();
+            let is_sound = |at: &u64| {
+                quick
+                    .read_at(segment, *at..at + PAGE as u64)
+                    .is_ok_and(|it| key.open(&it).is_some())
+            };
             let at = |copies: &[u64; 2]| Position { segment, offset: copies[0] as u32 };
+            pages.retain(|it| !it.iter().all(is_sound) && !unfolder.is_folded(quick, &key, at(it)));
+            // Holes are made only after a fold, so in this order none passes for damage.
+            let lacks_copy = |copies: &_| compare(shared, name, &[*copies], Access::Read).is_err();
             pages.retain(|it| lacks_copy(it) && !unfolder.is_folded(folder, &key, at(it)));
         }
         if let Err(flaw) = compare(shared, name, &pages, Access::Read) {
@@ -192,43 +204,53 @@ fn page_count(shared: &Shared, name: Name) -> Result<u32> {
     }
 }
 
-/// Lists the record pages and epochs of a few durable frames from `at` on, or at offset 0 the label. Returns where to go on.
-fn frame_pages(
-    shared: &Shared,
-    unfolder: &mut Unfolder,
-    mut at: Position,
-    pages: &mut Vec<[u64; 2]>,
-    epochs: &mut Vec<StoredEpoch>,
-    flaws: &mut Vec<Flaw>,
-) -> Result<Option<u32>> {
-    let (folder, name, synced) =
-        (&shared.folder, Name::Segment(at.segment), shared.head.lock().synced);
-    if at.offset == 0 {
-        pages.push([0, PAGE as u64]);
-        at = Position::first_of(at.segment);
-    }
-    for _ in 0..STEP {
-        if at >= synced {
-            return Ok(None);
+/// What one step is to check, and what it has found so far.
+#[derive(Default)]
+struct Listed {
+    pages: Vec<[u64; 2]>,
+    epochs: Vec<StoredEpoch>,
+    found: Vec<Flaw>,
+    unfolder: Unfolder,
+}
+
+impl Listed {
+    /// Lists the record pages and epochs of a few durable frames from `at` on, or at offset 0 the label. Returns where to go on.
+    fn add_frames(
+        &mut self,
+        shared: &Shared,
+        source: &dyn Source,
+        mut at: Position,
+    ) -> Result<Option<u32>> {
+        let Self { pages, epochs, found, unfolder } = self;
+        let (folder, name, synced) =
+            (&shared.folder, Name::Segment(at.segment), shared.head.lock().synced);
+        if at.offset == 0 {
+            pages.push([0, PAGE as u64]);
+            at = Position::first_of(at.segment);
         }
-        at.offset = match unfolder.read(folder, &folder.key(name), at)? {
-            Found::Frame(shape, records) => {
-                pages.extend(shape.copies());
-                let records = Record::decode_all(&records).unwrap_or_default();
-                epochs.extend(records.iter().filter_map(Record::epoch).cloned());
-                if let Some(Record::Seal(_)) = records.last() {
-                    return Ok(None);
+        for _ in 0..STEP {
+            if at >= synced {
+                return Ok(None);
+            }
+            at.offset = match unfolder.read(source, &folder.key(name), at)? {
+                Found::Frame(shape, records) => {
+                    pages.extend(shape.copies());
+                    let records = Record::decode_all(&records).unwrap_or_default();
+                    epochs.extend(records.iter().filter_map(Record::epoch).cloned());
+                    if let Some(Record::Seal(_)) = records.last() {
+                        return Ok(None);
+                    }
+                    shape.end()
                 }
-                shape.end()
-            }
-            lost => {
-                flaws.push(Flaw::LostRecords(folder.path_of(name)));
-                let Found::Gap { next, .. } = lost else { return Ok(None) };
-                next
-            }
-        };
+                lost => {
+                    found.push(Flaw::LostRecords(folder.path_of(name)));
+                    let Found::Gap { next, .. } = lost else { return Ok(None) };
+                    next
+                }
+            };
+        }
+        Ok(Some(at.offset))
     }
-    Ok(Some(at.offset))
 }
 
 /// Fails unless both copies of each page are sound. With `Access::Update`, a sound one replaces the other.

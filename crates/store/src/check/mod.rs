@@ -1,5 +1,6 @@
 //! Looking for damage before anybody needs what it has hit.
 
+mod chunks;
 pub mod copies;
 pub mod recheck;
 pub mod scrub;

@@ -1,7 +1,10 @@
 //! Reading everything back in the background, so that damage is found before a block is needed.
 
+use std::sync::Arc;
+
 use kestrel_shred::Slot;
 
+use crate::check::chunks::{CHUNK, Chunks};
 use crate::check::copies::{Flaw, Round};
 use crate::format::entry::ALL_SLOTS;
 use crate::format::record::Link;
@@ -22,6 +25,8 @@ const MAX_FLAWS: usize = 16;
 #[derive(Debug)]
 pub struct Scrubber {
     reader: Reader,
+    /// What the present round has lately read.
+    chunks: Arc<Chunks>,
     /// The blocks to check next, last first.
     queue: Vec<Link>,
     /// The latest slot of the rooted chain that this round has yet to queue.
@@ -34,7 +39,14 @@ impl Scrubber {
     /// Starts with the newest blocks, which are the likeliest to be asked for.
     pub fn new(reader: Reader) -> Self {
         let (queue, rooted_until, files, flaws) = Default::default();
-        Self { reader, queue, rooted_until, files, flaws }
+        Self {
+            chunks: Chunks::new(reader.shared.clone()),
+            reader,
+            queue,
+            rooted_until,
+            files,
+            flaws,
+        }
     }
 
     /// Checks one block and a few pages. Returns about how many bytes that read, and never 0, so that the
@@ -43,14 +55,15 @@ impl Scrubber {
         if self.is_between_rounds() {
             self.queue = self.reader.shared.state.lock().forks.values().map(|it| it.link).collect();
             self.rooted_until = Some(*ALL_SLOTS.end());
+            self.chunks = Chunks::new(self.reader.shared.clone());
             self.files = Round::new(&self.reader.shared, true);
         }
         if self.queue.is_empty() {
             self.queue_rooted();
         }
-        let block = self.queue.pop().inspect(|&link| _ = self.reader.reread(link, |_| Ok(())));
+        let block = self.queue.pop().inspect(|&link| self.check(link));
         let known = self.flaws.len();
-        let pages = self.files.step(&self.reader.shared, &mut self.flaws);
+        let pages = self.files.step(&self.reader.shared, &*self.chunks, &mut self.flaws);
         if self.flaws[known..].iter().any(|flaw| matches!(flaw, Flaw::Unreadable(_))) {
             // Reading a proof that was on a lost page reports it, so that it is fetched again.
             self.reader
@@ -70,6 +83,16 @@ impl Scrubber {
     /// Takes what has been found since the last call, apart from damaged blocks.
     pub fn take_flaws(&mut self) -> Vec<Flaw> {
         std::mem::take(&mut self.flaws)
+    }
+
+    /// Reads a block, which reports it if it is damaged.
+    fn check(&self, link: Link) {
+        let is_sound = |reader: &Reader| reader.reread(link, |_| Ok(())).is_ok();
+        let quick =
+            Reader { source: self.chunks.clone(), reports_damage: false, ..self.reader.clone() };
+        if u64::from(link.info.len) > CHUNK || !is_sound(&quick) {
+            is_sound(&self.reader);
+        }
     }
 
     fn queue_rooted(&mut self) {

@@ -86,7 +86,7 @@ impl Reader {
     fn verify_files(&self, flaws: &mut Vec<Flaw>) -> Result<(), Error> {
         let (mut files, mut names) = (Round::new(&self.shared, false), Vec::new());
         while let Some(name) = files.next_file() {
-            files.step(&self.shared, flaws);
+            files.step(&self.shared, &self.shared.folder, flaws);
             names.resize(flaws.len(), name);
         }
         if !flaws.is_empty() {

@@ -28,8 +28,8 @@ fields!(Checkpoint: segment, runs, records);
 type Numbering = (u32, u32);
 
 impl Checkpoint {
-    /// Writes the file that a rename can then make the checkpoint.
-    pub fn prepare(&self, folder: &Folder) -> Result<()> {
+    /// Writes the file that a rename can then make the checkpoint, and returns the bytes of its contents.
+    pub fn prepare(&self, folder: &Folder) -> Result<usize> {
         let short =
             Self { records: with_lost_ranges(&self.records), runs: self.runs.clone(), ..*self };
         let (bytes, key) = (short.encode(), folder.key(Name::Checkpoint));
@@ -38,7 +38,8 @@ impl Checkpoint {
         let pages = (0_u32..).zip(parts);
         let pages =
             pages.map(|(number, part)| key.seal(&[&(number, count).encode(), part].concat()));
-        folder.create(Name::NewCheckpoint, Vec::from_iter(pages).as_flattened())
+        folder.create(Name::NewCheckpoint, Vec::from_iter(pages).as_flattened())?;
+        Ok(bytes.len())
     }
 
     pub fn load(folder: &Folder) -> Result<Self> {

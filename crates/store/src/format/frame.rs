@@ -99,8 +99,13 @@ fn names_own_offset(page: &[u8], offset: u64) -> bool {
 pub fn would_mislead(offset: u32, buffer: &[u8], place: usize, set: &[u8]) -> bool {
     let byte = |at: usize| at.checked_sub(place).map_or(buffer.get(at), |at| set.get(at));
     (place / PAGE * PAGE..place + set.len()).step_by(PAGE).any(|page| {
-        let heading: [u8; HEADING] = std::array::from_fn(|at| *byte(page + at).unwrap_or(&0));
-        names_own_offset(&heading, u64::from(offset) + page as u64)
+        let names = |heading: &[u8]| names_own_offset(heading, u64::from(offset) + page as u64);
+        match page.checked_sub(place).and_then(|start| set.get(start..start + HEADING)) {
+            Some(heading) => names(heading),
+            None => {
+                names(&std::array::from_fn::<_, HEADING, _>(|at| *byte(page + at).unwrap_or(&0)))
+            }
+        }
     })
 }
 

@@ -4,6 +4,7 @@
 //! the last good sync is given up, and is durably erased before anything else is written.
 
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 
 use crate::error::{At, Error, Result};
 use crate::format::fold::REACH;
@@ -13,13 +14,10 @@ use crate::format::record::Folded;
 use crate::format::segment::Position;
 use crate::io::buffer::{Buffer, HUGE_PAGE, PAGE};
 use crate::io::disk::{Access, DiskFile};
+use crate::write::ahead::Ahead;
 
 /// A set of this size begins at a page, so that nearly all its space can be given back.
 const ALIGNED_SET_BYTES: usize = 4 * PAGE;
-
-/// A commit that has come to this size is expected to double, but to grow by no more than the second.
-const LARGE_COMMIT: u64 = 512 << 10;
-const MOST_AHEAD: u64 = 8 << 20;
 
 /// A frame with at most so many bytes of records is worth folding.
 const SMALL_FRAME_BYTES: usize = PAGE / 2;
@@ -56,6 +54,7 @@ pub struct Appender {
     allocated: u64,
     /// Whether it may have space beyond that.
     may_have_more: bool,
+    pub ahead: Ahead,
     /// The offset up to which the segment may have something else than zeros after `end`.
     dirty: u64,
     /// The last frame of a commit that has failed, until its record pages have been erased.
@@ -84,6 +83,7 @@ impl Appender {
             synced: end,
             allocated: end.at.offset.into(),
             may_have_more: true,
+            ahead: Ahead::default(),
             dirty,
             unconfirmed: None,
             data,
@@ -131,18 +131,24 @@ impl Appender {
     /// Fails unless the segment can be written up to offset `end`, and gives up nothing if it does.
     pub fn allocate(&mut self, end: u64) -> Result<()> {
         self.erase()?;
-        // A call to the file system for each set of a large commit would take as long as writing them.
-        let so_far = self.end_with(0, 0) - u64::from(self.synced.at.offset);
-        if end > self.allocated
-            && so_far >= LARGE_COMMIT
-            && self.grow_to(end + so_far.min(MOST_AHEAD)).is_ok()
-        {
+        let ahead = self.ahead.to_allocate(self.end_with(0, 0) - u64::from(self.synced.at.offset));
+        if end > self.allocated && ahead > 0 && self.grow_to(end + ahead).is_ok() {
             return Ok(());
         }
         self.grow_to(end).or_else(|error| match error.is_full_disk() && self.find_space() {
             true => self.grow_to(end),
             false => Err(error),
         })
+    }
+
+    /// The part of the segment's space that should now be [written ahead](Self::write_ahead), if any.
+    pub fn take_due_zeros(&mut self) -> Option<Range<u64>> {
+        self.ahead.take_due(self.end.at.offset.into()..self.allocated)
+    }
+
+    /// A failure only costs time, since it leaves nothing that could pass for a frame.
+    pub fn write_ahead(&mut self, mut zeros: Range<u64>) {
+        _ = self.with_file(|file| write_zeros(file, &mut zeros.start, zeros.end));
     }
 
     /// Allocates as much as the disk gives, up to offset `end`.
@@ -249,7 +255,7 @@ impl Appender {
 
     /// Writes the next frame, and makes everything durable. If this fails, [give up](Self::give_up).
     ///
-    /// With `syncs_sets_first`, no record page of this frame is written until every set is durable.
+    /// With `syncs_sets_first`, the frame is not whole until every set is durable.
     pub fn commit(&mut self, syncs_sets_first: bool) -> Result<()> {
         let mut begun = None;
         let written = self.write_by(|file, frame, shape| {
@@ -259,11 +265,15 @@ impl Appender {
             if !syncs_sets_first {
                 return file.write_at(frame, at);
             }
-            if sets_end > PAGE {
-                file.write_at(&frame[PAGE..sets_end], at + PAGE as u64)?;
+            // One of several record pages does not make a frame count, so the first can save a write by going with the sets.
+            let start = if shape.copies().nth(1).is_some() { 0 } else { PAGE };
+            if start < sets_end {
+                file.write_at(&frame[start..sets_end], at + start as u64)?;
             }
             file.sync()?;
-            file.write_at(&frame[..PAGE], at)?;
+            if start > 0 {
+                file.write_at(&frame[..PAGE], at)?;
+            }
             file.write_at(&frame[sets_end..], at + sets_end as u64)
         });
         written.and_then(|()| self.sync()).inspect_err(|_| self.unconfirmed = begun)
@@ -296,6 +306,7 @@ impl Appender {
     /// Makes what has been written durable. If this fails, [give up](Self::give_up).
     pub fn sync(&mut self) -> Result<()> {
         self.with_file(|file| file.sync())?;
+        self.ahead.note_commit((self.end.at.offset - self.synced.at.offset).into());
         self.synced = self.end;
         Ok(())
     }
@@ -344,6 +355,7 @@ impl Appender {
         let _ = self.with_file(|file| file.truncate(offset.into()));
         self.end = Cursor::first_of(segment + 1);
         self.small.clear();
+        self.ahead.note_new_segment();
         (self.synced, self.allocated, self.file) = (self.end, allocated, None);
     }
 

@@ -4,6 +4,7 @@
 use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
@@ -19,6 +20,11 @@ use crate::io::disk::Access;
 use crate::read::shared::Shared;
 use crate::write::runs::{Merge, Sieve};
 
+/// A checkpoint repeats the witnesses of every block that is not rooted, which at a gigabyte a second can come to half a
+/// segment. So beyond the first of these sizes, each of its bytes puts the next one off by the second, and that covers several.
+const SMALL_CHECKPOINT: usize = 1 << 20;
+const REST_FOR_A_BYTE: Duration = Duration::from_nanos(50);
+
 /// Advances the head, gives the space of dropped and forgotten blocks back, writes the checkpoint and the index after
 /// a seal, and makes the next segment. The folder stays locked as long as a keeper exists.
 #[derive(Clone)]
@@ -33,6 +39,8 @@ struct Inner {
     /// The most pages of old runs that a checkpoint merges. A merge needs room for a second copy, so this begins again
     /// at 0 when a checkpoint fails, and doubles with each that succeeds.
     merged_pages: Mutex<usize>,
+    /// Until when a [step](Keeper::step) writes no checkpoint.
+    rests_until: Mutex<Option<Instant>>,
     /// A recovery has none.
     sweeper: OnceLock<Mutex<Sweeper>>,
     _lock: Lock,
@@ -46,6 +54,7 @@ impl Keeper {
             head: head.into(),
             made: (last_segment, Tag::NONE).into(),
             merged_pages: usize::MAX.into(),
+            rests_until: None.into(),
             sweeper: OnceLock::new(),
             _lock: lock,
         }))
@@ -57,12 +66,24 @@ impl Keeper {
 
     /// Does the upkeep that is due, unless it stays [busy](Self::is_busy), and returns the first failure.
     pub fn step(&self) -> Result<()> {
-        self.sweep().and_then(|()| self.make_segment(self.head().synced.segment + 1)).map(drop)
+        let now = self.0.shared.folder.disk.now();
+        let is_resting = self.0.rests_until.lock().is_some_and(|until| now < until);
+        let tidied = if is_resting && !self.is_busy() {
+            self.tidy_but_for_checkpoint()
+        } else {
+            self.sweep()
+        };
+        tidied.and_then(|()| self.make_segment(self.head().synced.segment + 1)).map(drop)
     }
 
     /// Whether so much has been forgotten that the next step should follow at once.
     pub fn is_busy(&self) -> bool {
         self.0.sweeper.get().is_some_and(|it| it.lock().is_busy())
+    }
+
+    /// Whether a segment has been sealed that no checkpoint covers yet. The next step should not wait then.
+    pub fn has_new_seal(&self) -> bool {
+        self.0.shared.state.lock().due.is_some()
     }
 
     /// Tidies, and gives back some of the space of forgotten blocks. The caller must not hold the writer.
@@ -80,6 +101,11 @@ impl Keeper {
         let mut written = self.0.head.lock();
         let results = [self.write_head(&mut written), self.free(), self.write_checkpoint()];
         results.into_iter().collect::<Result<()>>().and_then(|()| self.write_head(&mut written))
+    }
+
+    fn tidy_but_for_checkpoint(&self) -> Result<()> {
+        let mut written = self.0.head.lock();
+        self.write_head(&mut written).and(self.free())
     }
 
     /// Tidies a disk that has room for the checkpoint, and so many `spare_bytes` for merging runs.
@@ -164,7 +190,8 @@ impl Keeper {
         let mut merge = Merge::new(folder, &old_runs, sieve, merged_pages);
         let replace = |runs| {
             let checkpoint = Checkpoint { runs, ..Checkpoint::clone(&due) };
-            checkpoint.prepare(folder)?;
+            let large = checkpoint.prepare(folder)?.saturating_sub(SMALL_CHECKPOINT);
+            *self.0.rests_until.lock() = Some(folder.disk.now() + REST_FOR_A_BYTE * large as u32);
             folder.rename(Name::NewCheckpoint, Name::Checkpoint).map(|()| checkpoint)
         };
         let checkpoint =

@@ -1,5 +1,6 @@
 //! Changing a data folder.
 
+pub mod ahead;
 pub mod appender;
 pub mod commit;
 pub mod keeper;

@@ -159,8 +159,8 @@ impl Store {
         self.reader.clone()
     }
 
-    /// Leaves the folder's upkeep to the caller, who should run a [step](Keeper::step) after each
-    /// batch of writes, on any thread. Otherwise [`apply`](Self::apply) does it before it returns.
+    /// Leaves the folder's upkeep to the caller, who should run a [step](Keeper::step) soon after
+    /// any writes, on any thread. Otherwise [`apply`](Self::apply) does it before it returns.
     pub fn keeper(&mut self) -> Keeper {
         self.has_lent_keeper = true;
         self.keeper.clone()
@@ -182,6 +182,12 @@ impl Store {
             }
         }
         results
+    }
+
+    /// Prepares the disk for the next small commits, if that is due, which makes them quicker. Call it once
+    /// the results of a batch have been passed on, since it can take as long as a commit.
+    pub fn write_ahead(&mut self) {
+        self.writer.lock().write_ahead();
     }
 
     /// Durably replaces the slots that the node may have signed. Only a migration does this.

@@ -1,5 +1,7 @@
 //! What writes and starts cost, in syncs, space and reads.
 
+use std::time::{Duration, Instant};
+
 use kestrel_protocol::{StoreReader, Write};
 use kestrel_shred::Slot;
 
@@ -72,4 +74,53 @@ fn the_index_keeps_no_witness_of_a_block_that_is_rooted_many_segments_later() {
     assert_eq!(frail.recovered.witnessed.len(), 20);
     apply(&mut frail.store, &[root(&blocks)]);
     assert_eq!(Frail::open(frail.image()).store.reader().last_witnessed(Slot(99)), None);
+}
+
+#[test]
+fn a_shared_commit_of_small_blocks_takes_two_writes_and_two_syncs_and_seldom_more() {
+    let (mut frail, blocks) = (Frail::new(), chain(0..2400, None, 2000));
+    frail.store.set_segment_bytes(64 << 20);
+    let mut steps = blocks.chunks(4).map(|blocks| {
+        let writes =
+            blocks.iter().flat_map(|it| it.set_writes().into_iter().chain([it.witnessed_claim()]));
+        let before = frail.disk.machine().steps;
+        apply(&mut frail.store, &Vec::from_iter(writes));
+        frail.store.write_ahead();
+        frail.disk.machine().steps - before
+    });
+    let steps = steps.by_ref().skip(500).sum::<usize>();
+    // The fifth step is the upkeep's, which writes the head.
+    assert!((501..530).contains(&steps), "100 commits took {steps} steps");
+}
+
+#[test]
+fn the_scrub_reads_small_blocks_and_their_frames_many_at_a_time() {
+    let (mut frail, blocks) = (Frail::new(), chain(0..1000, None, 2000));
+    frail.store.set_segment_bytes(64 << 20);
+    blocks.chunks(4).for_each(|blocks| store_rooted(&mut frail.store, blocks));
+    let before = frail.disk.machine().reads;
+    assert!(frail.scrub().is_empty());
+    let reads = frail.disk.machine().reads - before;
+    assert!(reads < blocks.len() / 2, "{reads} reads");
+}
+
+#[test]
+fn a_large_checkpoint_puts_the_next_one_off_and_a_small_one_does_not() {
+    for (unrooted, is_put_off) in [(10, false), (1500, true)] {
+        let (mut frail, start) = (Frail::new(), Instant::now());
+        let (keeper, disk) = (frail.store.keeper(), frail.disk.clone());
+        let is_due_after_step = |ms| {
+            disk.machine().now = Some(start + Duration::from_millis(ms));
+            keeper.step().unwrap();
+            keeper.has_new_seal()
+        };
+        let blocks = chain(0..unrooted, None, 1100);
+        apply(&mut frail.store, &Vec::from_iter(blocks.iter().map(|it| witness(&it.sets[0]))));
+        frail.store.set_segment_bytes(0);
+        for (slot, is_left) in [(1, false), (2, is_put_off)] {
+            apply(&mut frail.store, &[Write::Lead(Slot(slot))]);
+            assert_eq!(is_due_after_step(0), is_left);
+        }
+        assert!(!is_due_after_step(100));
+    }
 }

@@ -5,7 +5,7 @@ use kestrel_protocol::Write;
 use kestrel_store::Error;
 use kestrel_testkit::{FrailDisk, Image, ModelStore};
 
-use crate::blocks::apply;
+use crate::blocks::{apply, chain};
 use crate::folders::{DATA, Decay, Frail, try_open};
 use crate::script::{Script, after};
 
@@ -203,4 +203,38 @@ fn with_bad_sector(mut image: Image, random: &mut fastrand::Rng) -> Image {
     let (file, size) = random.choice(files).unwrap();
     random.choice(Decay::ALL).unwrap().strike(&mut image, &file, random.usize(..size / 512) * 512);
     image
+}
+
+#[test]
+fn writing_ahead_loses_nothing_acknowledged_whichever_step_fails_or_is_cut() {
+    let (mut frail, blocks) = (Frail::new(), chain(0..1000, None, 2000));
+    frail.store.set_segment_bytes(64 << 20);
+    let mut tried = 0;
+    for (number, four) in blocks.chunks(4).enumerate() {
+        let writes = four.iter().flat_map(|it| [it.set_writes(), vec![it.witnessed_claim()]]);
+        let check = |image: Image, confirmed: usize| {
+            let Frail { store, recovered, .. } = restart(image);
+            assert!([confirmed, 4 * number + 4].contains(&recovered.blocks.len()));
+            for block in blocks[..recovered.blocks.len()].iter().rev().take(8) {
+                assert_eq!(store.reader().read_block(block.info.block).unwrap(), block.bytes);
+            }
+        };
+        let batch = Vec::from_iter(writes.flatten());
+        let images = steps_of(&frail.disk, || apply(&mut frail.store, &batch));
+        let next = frail.disk.machine().steps;
+        frail.disk.machine().failing = next..next + tried % 2;
+        frail.store.write_ahead();
+        frail.disk.machine().failing = 0..0;
+        if frail.disk.machine().steps > next && tried < 4 {
+            tried += 1;
+            for seed in 0..4 {
+                images.iter().for_each(|image| check(image.after_power_cut(seed), 4 * number));
+                check(frail.image().after_power_cut(seed), 4 * number + 4);
+            }
+        }
+    }
+    assert_eq!(
+        (tried, restart(frail.image().after_power_cut(0)).recovered.blocks.len()),
+        (4, 1000)
+    );
 }

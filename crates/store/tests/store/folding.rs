@@ -31,11 +31,12 @@ fn unreadable(frail: &Frail, blocks: &[Block]) -> usize {
 // Bug 370.
 #[test]
 fn a_tiny_block_of_a_slow_chain_takes_under_ten_kilobytes_and_an_empty_view_under_one() {
-    let used = |frail: &Frail| frail.image().bytes_under(DATA.as_ref());
+    let written = |frail: &Frail| frail.image().written_bytes_under(DATA.as_ref());
     let mut frail = slow_chain(&chain(0..400, None, 100));
-    let of_blocks = used(&frail);
+    let (of_blocks, before) = (frail.image().bytes_under(DATA.as_ref()), written(&frail));
+    // These fit in the space that has been allocated ahead.
     (400..800).for_each(|slot| apply(&mut frail.store, &[note(slot)]));
-    let [block, view] = [of_blocks, used(&frail) - of_blocks].map(|bytes| bytes / 400);
+    let [block, view] = [of_blocks, written(&frail) - before].map(|bytes| bytes / 400);
     println!("a block takes {block} bytes, and a view {view}");
     assert!(block < 10_000 && view < 1000);
 }
