@@ -118,6 +118,7 @@ def test_messages_match():
         "shown_header_of_the_block_x": (wire.SHOWN, 0, signed),
         "shown_half_with_that_header": (wire.SHOWN, 1, signed + PARENT[1]),
         "shown_lacking": (wire.SHOWN, 2, PARENT[1]),
+        "receipt_of_1_to_5_for_a_link": (17, 2 << 32 | 1, struct.pack("<IIIB", 3, 4, 5, 1)),
         "nothing": (wire.NOTHING, NONCE),
         "clock": (wire.CLOCK, NONCE, wire.u64(1 << 63 | 0x1112131415161718, 9)),
         "headers_of_the_block_x": (wire.HEADERS, NONCE, bytes(header)),

@@ -8,6 +8,7 @@ use crate::io::run::Parcel;
 use crate::wire::introduction::Introduction;
 use crate::wire::message::{Message, Probe};
 use crate::wire::nonce::Nonce;
+use crate::wire::packet::Body;
 
 impl Outputs {
     /// Has `parcel` leave with the next [`Self::flush`].
@@ -24,14 +25,27 @@ impl Outputs {
 
     /// Gives `send` the datagrams for all that has been packed. A driver calls this once in a turn.
     pub fn flush(&mut self, env: &Env, send: impl FnMut(Train)) {
-        self.packer.flush(&env.cluster, env.now, |_| None, send);
+        let rider = |to| {
+            // An address that may be a stranger's is sent no byte more than it must be (T4).
+            self.peers.is_confirmed(env.now, to).then_some(())?;
+            let receipt = self.receipts.give(env.now, to, &self.lines.counts(to))?;
+            let Body::Message(bytes) = Message::Receipt(receipt).encode() else { return None };
+            Some(bytes)
+        };
+        self.packer.flush(&env.cluster, env.now, rider, send);
     }
 
     /// Acts on what an [`Unpacker`](crate::envelope::Unpacker) has found.
     pub fn take_notice(&mut self, env: &Env, notice: Notice) {
         match notice {
             Notice::Doubt(peer) => self.ask_for_process(env, peer),
-            Notice::Receipt { .. } => {}
+            Notice::Receipt { from, message, .. } => {
+                if let Ok(Message::Receipt(receipt)) = Message::parse(&message)
+                    && self.receipts.take(from, &receipt)
+                {
+                    self.sizes.suspect(from);
+                }
+            }
         }
     }
 

@@ -27,6 +27,7 @@ use crate::paths::sizes::Sizes;
 use crate::peers::Peers;
 use crate::policy::{STANDING_QUEUE, USABLE_SHARE};
 use crate::rate_limiter::{Rate, RateLimiter};
+use crate::receipts::Receipts;
 use crate::time::Time;
 use crate::wire::age::AskedSlots;
 use crate::wire::feedback::Report;
@@ -66,6 +67,7 @@ pub struct Outputs {
     pub gauge: Gauge,
     pub sizes: Sizes,
     pub clocks: PeerClocks,
+    pub(crate) receipts: Receipts,
     pub(crate) asked: AskedSlots,
     /// While this node is a follower, the peers that it asks in place of the members.
     pub upstreams: Option<Vec<ValidatorIndex>>,
@@ -95,6 +97,7 @@ impl Outputs {
             lines,
             peers,
             clocks: PeerClocks::default(),
+            receipts: Receipts::default(),
             asked: AskedSlots::default(),
             rng: fastrand::Rng::with_seed(seed),
             auth,
@@ -437,6 +440,7 @@ impl Outputs {
         self.lines.forget_peer(peer);
         self.peers.forget_peer(peer);
         self.clocks.forget_peer(peer);
+        self.receipts.forget_peer(peer);
         self.sizes.forget_peer(peer);
         self.parcels.retain(|parcel| parcel.to != peer);
     }

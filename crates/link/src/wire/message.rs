@@ -15,6 +15,7 @@ use crate::wire::packet::MAX_DATAGRAM_BYTES;
 use crate::wire::packet::{Body, Route};
 use crate::wire::part::Part;
 use crate::wire::path_probe::PathProbe;
+use crate::wire::receipt::Receipt;
 use crate::wire::relay_map::{RelayMapId, RelayMapPart};
 use crate::wire::shown::Shown;
 use crate::wire::shred_bitmap::ShredBitmap;
@@ -70,6 +71,8 @@ pub enum Message {
     EpochPart(Nonce, EpochPart),
     /// I cannot tell that the first nonce is fresh. Ask again by my clock, which now shows the second.
     Clock(Nonce, Nonce, ProcessId),
+    /// What the sender has had from the receiver.
+    Receipt(Receipt),
     /// Signed headers, to be compared or as part of a proof.
     Shown(Shown),
     /// Send this back, so that I know that datagrams of its length pass both ways.
@@ -333,6 +336,11 @@ impl Message {
                 out.put_u64_le(process.0);
                 out
             }
+            Self::Receipt(receipt) => {
+                let mut out = start(RECEIPT, receipt.word());
+                receipt.write_to(&mut out);
+                out
+            }
             Self::Shown(shown) => {
                 let mut out = start(SHOWN, shown.word());
                 shown.write_to(&mut out);
@@ -481,6 +489,7 @@ impl Message {
                 Self::Alive(nonce, challenge, report, introduction)
             }
             STATUS => Self::Status(Status::read(Slot(word), rest)?),
+            RECEIPT => Self::Receipt(Receipt::read(word, rest)?),
             SHOWN => Self::Shown(Shown::read(word, take(rest))?),
             FORGOTTEN => Self::Forgotten(nonce),
             NOTHING => Self::Nothing(nonce),

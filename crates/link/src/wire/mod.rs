@@ -17,6 +17,7 @@ pub mod packet;
 pub mod part;
 pub mod path_probe;
 pub mod peer_clocks;
+pub mod receipt;
 pub mod relay_map;
 pub mod shown;
 pub mod shred_bitmap;
