@@ -17,6 +17,7 @@
 
 mod on_booking;
 mod on_evidence;
+mod on_fingerprints;
 mod on_job;
 mod on_message;
 mod on_packet;

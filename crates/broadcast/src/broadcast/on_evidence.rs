@@ -119,7 +119,7 @@ impl Broadcast {
         Ok(())
     }
 
-    fn witness_of(&self, set: SetId) -> Option<Shred> {
+    pub(super) fn witness_of(&self, set: SetId) -> Option<Shred> {
         self.witnesses(set.slot()).find(|it| it.signed_header().id() == set).cloned()
     }
 
@@ -165,17 +165,21 @@ impl Broadcast {
         from: ValidatorIndex,
         shown: Shown,
     ) -> Result<(), DropReason> {
-        let answers = match shown {
+        let mut answers = Vec::new();
+        match shown {
             Shown::Half(header, set) => {
                 let half = self.evidence.halves.add_header(link.env.now, from, header, set);
                 return half.map_or(Ok(()), |half| self.handle_half(link, from, &half));
             }
-            Shown::Lacking(set) => Vec::from_iter(self.witness_of(set)),
+            Shown::Fingerprints(prints) => self.compare_fingerprints(link, from, prints),
+            Shown::AskHeaders(slots) => self.send_shown_headers(link, from, &slots),
+            Shown::AskShreds(slots) => self.send_shown_shreds(link, from, &slots),
+            Shown::Lacking(set) => answers.extend(self.witness_of(set)),
             Shown::Headers(headers) => {
                 let slots = headers.chunk_by(|one, next| one.slot == next.slot);
-                slots.filter_map(|headers| self.compare_shown(link, from, headers.into())).collect()
+                answers.extend(slots.filter_map(|it| self.compare_shown(link, from, it.into())));
             }
-        };
+        }
         for shred in answers {
             self.server.send_evidence(&link.env, &mut link.out, from, shred);
         }

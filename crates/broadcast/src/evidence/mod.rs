@@ -1,9 +1,10 @@
 //! Evidence that a leader has signed two versions of a recent slot, as far as memory holds it (E1, E4).
 //!
 //! A node that learns of a proof pushes it to a few peers, who do the same. Versions that different nodes have
-//! meet by being *shown*: a node sends a block's last header to a few peers when it completes the block, and
+//! meet by being *shown*: a node sends a block's fingerprint to a few peers when it completes the block, and
 //! shows on a recent block that it lacks. Older slots are left to whoever has a disk.
 
+mod completed;
 pub mod early;
 pub mod halves;
 pub mod ration;
@@ -16,9 +17,9 @@ use kestrel_link::io::env::Env;
 use kestrel_link::time::ms;
 use kestrel_shred::{Shred, Slot};
 
+use self::completed::Completed;
 use self::early::Early;
 use self::halves::Halves;
-use self::spread::Completed;
 
 /// A proof is *old* once its slot has not been live for this long. A leader can make proofs against
 /// all its past slots at once, so old proofs must be rationed, as must those of slots that may be gaps in

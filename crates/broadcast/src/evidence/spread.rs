@@ -1,11 +1,8 @@
 //! Whom a node sends its proofs, and shows its versions.
 
-use std::time::Duration;
-
 use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::env::Env;
 use kestrel_link::io::outputs::Outputs;
-use kestrel_link::time::{Time, ms};
 use kestrel_link::wire::message::Message;
 use kestrel_link::wire::packet::Body;
 use kestrel_link::wire::shown::{SHOWN_PER_MESSAGE, Shown};
@@ -29,35 +26,6 @@ pub const PROOFS_PER_STATUS: usize = 4;
 
 /// How many peers a version is shown to. One that every node shows on reaches 98% of them.
 pub const SHOWN_TO: usize = 4;
-
-/// The headers of blocks that complete within this time share a message, so that many small blocks cost few packets.
-const SHOWING_PAUSE: Duration = ms(100);
-
-/// The last headers of the completed blocks that are still to be shown.
-#[derive(Default)]
-pub(crate) struct Completed {
-    /// They are fewer than fill a message.
-    headers: Vec<SignedHeader>,
-    pause_ends: Time,
-}
-
-impl Completed {
-    pub(crate) fn add(&mut self, env: &Env, out: &mut Outputs, last: SignedHeader) {
-        self.headers.push(last);
-        if self.headers.len() == SHOWN_PER_MESSAGE || env.now >= self.pause_ends {
-            self.show(env, out);
-        }
-    }
-
-    pub(crate) fn wake_at(&self) -> Time {
-        if self.headers.is_empty() { Time::NEVER } else { self.pause_ends }
-    }
-
-    pub(crate) fn show(&mut self, env: &Env, out: &mut Outputs) {
-        self.pause_ends = env.now + SHOWING_PAUSE;
-        show_headers(env, out, std::mem::take(&mut self.headers), SHOWN_TO);
-    }
-}
 
 /// Sends a new proof to enough peers for it to reach everyone (E1).
 pub fn push(env: &Env, out: &mut Outputs, proof: &EquivocationProof) {
@@ -89,7 +57,7 @@ pub fn show_headers(env: &Env, out: &mut Outputs, mut headers: Vec<SignedHeader>
     }
 }
 
-fn some_peers(env: &Env, out: &mut Outputs, count: usize) -> Vec<ValidatorIndex> {
+pub(super) fn some_peers(env: &Env, out: &mut Outputs, count: usize) -> Vec<ValidatorIndex> {
     if let Some(upstreams) = out.upstreams.clone() {
         return out.rng.choose_multiple(upstreams, count);
     }

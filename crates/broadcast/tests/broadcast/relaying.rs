@@ -1,6 +1,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
-use kestrel_protocol::{Body, Counter, Event, Message, RelayMapId, Route, Shown, ValidatorFile};
+use kestrel_protocol::{
+    Body, Counter, Event, Fingerprint, Message, RelayMapId, Route, Shown, ValidatorFile,
+    ValidatorIndex,
+};
 use kestrel_shred::{Place, Slot};
 
 use crate::net::{Disk, Net, Sent, bytes, file, id_of, ms};
@@ -66,19 +69,19 @@ fn no_relay_sends_a_shred_to_a_node_twice_in_one_wave() {
     let (mut relayed, mut shown) = (BTreeSet::new(), vec![BTreeSet::new(); 30]);
     let (mut askers, mut may_show) = (BTreeSet::new(), [None; 30]);
     for Sent { from, to, body, .. } in net.recorded() {
-        // The leader's header can outrun its wave. Whoever it is shown to then asks for a shred, and shows that on (E4).
+        // The leader's fingerprint can outrun its wave. Whoever it is shown to then asks for a shred, and shows that on (E4).
         if let Body::Message(bytes) = &body
-            && let Ok(Message::Shown(Shown::Lacking(_))) = Message::parse(bytes)
+            && let Ok(Message::Shown(Shown::AskShreds(_))) = Message::parse(bytes)
         {
             assert!(to == 0 && shown[0].contains(&from) && askers.insert(from));
         }
-        // Each node shows four peers the last header of what it has completed.
+        // Each node shows four peers the fingerprint of what it has completed.
         if let Body::Message(bytes) = &body
-            && let Ok(Message::Shown(Shown::Headers(headers))) = Message::parse(bytes)
+            && let Ok(Message::Shown(Shown::Fingerprints(prints))) = Message::parse(bytes)
         {
-            assert!(
-                bytes.len() == 194 && headers[0].block() == Some(block) && shown[from].insert(to)
-            );
+            let auth = net.nodes[from].protocol.authenticator();
+            let print = Fingerprint::for_peer(auth, ValidatorIndex(to as u32))(block.id.into());
+            assert!(bytes.len() == 14 && prints == [(block.slot, print)] && shown[from].insert(to));
         }
         let Some((route, place)) = shred_in(&body) else { continue };
         match route {

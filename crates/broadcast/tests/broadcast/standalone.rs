@@ -230,13 +230,13 @@ fn the_leaders_of_all_lanes_send_at_once() {
 fn versions_meet_although_their_headers_share_a_few_messages() {
     let mut net = Net::new(ValidatorFile { slot_ms: 50, ..file([1; 5]) }, AMPLE);
     net.run_to_slot(10);
-    // The first header goes alone, the next fourteen fill two messages, and the last five wait for the timer.
+    // The first block goes alone, and the others wait for the timer.
     for slot in 0..20 {
         net.slip(slot, b"one", &[1]);
         net.slip(slot, b"other", &[2]);
     }
     net.run(1000);
-    assert_eq!(net.nodes[1].showings, 4 * SHOWN_TO);
+    assert_eq!(net.nodes[1].showings, 2 * SHOWN_TO);
     for node in &net.nodes {
         let proofs = node.events.iter().filter(|it| matches!(it, Event::Equivocation(_)));
         assert_eq!(proofs.count(), 20);

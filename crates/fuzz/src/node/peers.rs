@@ -3,8 +3,8 @@
 
 use arbitrary::Arbitrary;
 use kestrel_protocol::{
-    BlockStatus, Body, LANDMARKS, Message, Need, Nonce, Position, Probe, RateCode, RelayMap,
-    RelayMapId, Report, Request, Route, Shown, ShredBitmap, Status, ValidatorIndex,
+    BlockStatus, Body, Fingerprint, LANDMARKS, Message, Need, Nonce, Position, Probe, RateCode,
+    RelayMap, RelayMapId, Report, Request, Route, Shown, ShredBitmap, Status, ValidatorIndex,
 };
 use kestrel_shred::{BlockRef, CodedSet, Header, SecretKey, SetId, Slot};
 
@@ -147,13 +147,16 @@ impl Peers {
                 if send { shreds } else { Vec::new() }
             }
             PeerAction::Mutation { set, mutation } => return mutation.apply(rig, set),
-            PeerAction::Shreds { set, which, route: form @ 253.. } => {
+            PeerAction::Shreds { set, which, route: form @ 250.. } => {
                 let [one, other] = [set, which].map(|it| pick(&rig.judge.sets, it));
                 let Some((one, other)) = one.zip(other).map(|it| (*it.0.header(), *it.1.header()))
                 else {
                     return;
                 };
                 let shown = match form {
+                    250 => Shown::Fingerprints(vec![(one.slot, Fingerprint(which.into()))]),
+                    251 => Shown::AskHeaders(vec![one.slot]),
+                    252 => Shown::AskShreds(vec![one.slot]),
                     253 => Shown::Headers(vec![one, other]),
                     254 => Shown::Half(Box::new(one), other.id()),
                     _ => Shown::Lacking(one.id()),

@@ -9,6 +9,7 @@ use std::ops::Range;
 use bytes::{Buf, BufMut};
 use kestrel_shred::{Shape, Slot};
 
+use crate::wire::fields::{number, put_number};
 use crate::wire::packet::{ENVELOPE_BYTES, MAX_DATAGRAM_BYTES};
 use crate::wire::shred_bitmap::ShredBitmap;
 
@@ -279,19 +280,4 @@ impl Status {
         }
         Some(Self { from, until, spare_mbit, round_trip_ms, rivals, halvings, stamp, blocks })
     }
-}
-
-/// Appends a number in LEB128.
-fn put_number(out: &mut Vec<u8>, mut number: u128) {
-    while number >= 0x80 {
-        out.put_u8(number as u8 | 0x80);
-        number >>= 7;
-    }
-    out.put_u8(number as u8);
-}
-
-fn number<T: TryFrom<u128>>(rest: &mut &[u8]) -> Option<T> {
-    let last = rest.iter().position(|&byte| byte < 0x80)?;
-    let mut digits = rest.split_off(..=last)?.iter().map(|byte| u128::from(byte & 0x7f));
-    digits.try_rfold(0u128, |sum, digit| Some(sum.checked_mul(0x80)? | digit))?.try_into().ok()
 }

@@ -191,7 +191,9 @@ impl Net {
             let from = &mut self.nodes[number];
             if let Body::Message(bytes) = &sent.body {
                 match Message::parse(bytes) {
-                    Ok(Message::Shown(Shown::Headers(_))) => from.showings += 1,
+                    Ok(Message::Shown(Shown::Headers(_) | Shown::Fingerprints(_))) => {
+                        from.showings += 1
+                    }
                     Ok(it @ (Message::Book(..) | Message::Booked(..))) => from.bookings.push(it),
                     _ => {}
                 }
