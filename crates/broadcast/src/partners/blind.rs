@@ -9,8 +9,8 @@ use kestrel_shred::Header;
 use crate::policy::PROMISED_LOSS;
 use crate::tree::{scale, split_mix};
 
-/// That is two standard deviations of a full set's losses.
-const MARGIN: usize = 12;
+/// The margin, in shreds for each root of a set's data shreds. That is over two standard deviations of its losses.
+const MARGIN: f64 = 1.07;
 
 /// The indices of a set that `me` pushes, as one of these `pushers`. They are the highest, of which first waves have fewest.
 pub(super) fn own_indices(
@@ -24,7 +24,8 @@ pub(super) fn own_indices(
         true => Some((0, 1)),
         false => sharing.clone().position(|&it| it == me).zip(Some(sharing.count())),
     };
-    let in_all = (header.shape.data() as f64 / (1.0 - PROMISED_LOSS)) as usize + MARGIN;
+    let data = header.shape.data() as f64;
+    let in_all = (data / (1.0 - PROMISED_LOSS) + MARGIN * data.sqrt()).ceil() as usize;
     let run = part.map_or(0..0, |(own, count)| {
         // The runs go round, since a small set has fewer shreds than there are pushers.
         let nth = (own + scale(split_mix(header.slot.0, header.number.into()), count)) % count;

@@ -375,10 +375,11 @@ fn ordinary_link(env: &Env, out: &Outputs) -> Rate {
     pace::common_link(&env.cluster, slot).min(out.link_rate(env))
 }
 
-/// How many shreds all stand-ins together have of a set with so many `data` shreds. Their indices overlap, and a
-/// run of losses takes more of a short set.
+/// How many shreds all stand-ins together have of a set with so many `data` shreds. Their indices overlap, and some
+/// of them will lack the set.
 fn blind_shreds(env: &Env, data: usize) -> usize {
-    2 * data + (data * env.cluster.settings().coding.full().total()).isqrt()
+    let full = env.cluster.settings().coding.full();
+    2 * data + (data * data * full.total() / full.data()).isqrt()
 }
 
 /// The bytes that the kept sets may take: what honest leaders can send while a set is kept, and one block more.
