@@ -20,6 +20,7 @@ pub(crate) fn measure(run: &Run) -> Costs {
     let most_sent = honest.map(|history| history.counters.bytes_sent).fold(0, u64::max);
     let ratio = |part: u64, whole: f64| (whole > 0.0).then(|| part as f64 / whole);
     let real = run.record.mode == Mode::Cluster;
+    let blocks = run.script.slots.iter().filter(|it| broadcast_bytes(run, it) > 0.0).count();
     let live_mb = live_count * block_bytes / 1e6;
     Costs {
         measured_loss: ratio(all.link_losses, all.link_packets as f64)
@@ -27,6 +28,10 @@ pub(crate) fn measure(run: &Run) -> Costs {
         wire_bytes_per_block_byte: ratio(live.bytes_addressed, live_count * block_bytes),
         dead_node_bytes_per_block_byte: ratio(all.bytes_to_dead, block_bytes_while_dead(run)),
         max_egress_per_block_byte: ratio(most_sent, block_bytes),
+        packets_per_block: ratio(
+            live.packets_sent.saturating_sub(live.idle_packets),
+            live_count * blocks as f64,
+        ),
         control_packets_per_second: control_rate(run, &live_nodes, &live),
         cpu_ms_per_node_per_mb: ratio(live.cpu_us, 1e3 * live_mb).filter(|_| real),
         max_rss_mb: real.then_some(all.max_rss_bytes as f64 / 1e6),

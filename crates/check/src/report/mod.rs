@@ -186,6 +186,8 @@ pub struct Costs {
     pub dead_node_bytes_per_block_byte: Option<f64>,
     /// The bytes that the busiest honest node sent, for each byte of block.
     pub max_egress_per_block_byte: Option<f64>,
+    /// The mean of the datagrams that a live node sent for each block. Control packets count while the slots ran.
+    pub packets_per_block: Option<f64>,
     /// The packets that a live node sent in a second of the slots, other than shreds for a node
     /// that may lack them.
     pub control_packets_per_second: ControlRate,

@@ -119,6 +119,10 @@ impl Report {
         let control = [Some(format!(
             "{mean:.0} packets a second from a live node, {max:.0} from the busiest"
         ))];
+        let packets = [self
+            .costs
+            .packets_per_block
+            .map(|it| format!("{it:.1} from a live node for each block"))];
         let loss = [measured_loss.map(|loss| format!("{:.1}% of packets", loss * 100.0))];
         let processes = [
             cpu_ms_per_node_per_mb.map(|ms| format!("{ms:.1} ms of CPU per node per MB")),
@@ -137,6 +141,7 @@ impl Report {
         for (label, parts) in [
             ("cheating", &cheats[..]),
             ("traffic", &traffic),
+            ("packets", &packets),
             ("control", &control),
             ("  by kind", &kinds),
             ("loss", &loss),

@@ -279,6 +279,7 @@ impl Link {
         len: usize,
     ) -> impl ExactSizeIterator<Item = Arrival> + use<> {
         self.counters.bytes_sent += len as u64;
+        self.counters.packets_sent += 1;
         if self.network.is_dead(to, now) {
             self.counters.bytes_to_dead += len as u64;
         }
@@ -299,6 +300,8 @@ impl Link {
             let windows =
                 self.network.window_spans.iter().zip(&mut self.counters.control_by_window);
             windows.for_each(|(span, count)| *count += u64::from(span.contains(now)));
+        } else {
+            self.counters.idle_packets += 1;
         }
     }
 

@@ -198,6 +198,10 @@ pub enum ReadReason {
 pub struct Counters {
     /// Bytes that the node sent.
     pub bytes_sent: u64,
+    /// Datagrams that the node sent.
+    pub packets_sent: u64,
+    /// Those of them that were control packets, before or after [`Script::slots_span`].
+    pub idle_packets: u64,
     /// Bytes that were sent to the node, including those that were lost.
     pub bytes_addressed: u64,
     /// Bytes that the node sent to nodes that were crashed, paused or cut off at the time.
@@ -226,6 +230,8 @@ pub struct Counters {
 impl std::ops::AddAssign<&Self> for Counters {
     fn add_assign(&mut self, other: &Self) {
         self.bytes_sent += other.bytes_sent;
+        self.packets_sent += other.packets_sent;
+        self.idle_packets += other.idle_packets;
         self.bytes_addressed += other.bytes_addressed;
         self.bytes_to_dead += other.bytes_to_dead;
         self.control_packets += other.control_packets;
