@@ -46,7 +46,7 @@ const TRIES_FOR_A_SAMPLE: u32 = 8;
 const LOSS_SAMPLES: f64 = 1000.0;
 const FEWEST_LOSS_SAMPLES: f64 = 30.0;
 /// Where probes are few, it is over those of about this long, as far as this many are left.
-const LOSS_MEMORY: (Duration, f64) = (ms(60_000), 100.0);
+const LOSS_MEMORY: (Duration, f64) = (ms(30_000), 100.0);
 
 /// What a packet for a peer may do.
 #[derive(Clone, Copy, PartialEq, Eq)]

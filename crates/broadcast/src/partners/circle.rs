@@ -59,7 +59,7 @@ impl Peer {
         self.tries > TRIES
     }
 
-    /// Whether nothing is heard from it any more, although it may still be sent shreds.
+    /// Whether it has stopped answering, although it may still be sent shreds.
     fn is_silent(&self, now: Time) -> bool {
         // The statuses that a ward has failed to send are evidence enough beside the first few probes.
         let is_sure =

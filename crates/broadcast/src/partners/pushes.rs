@@ -26,6 +26,7 @@ use kestrel_link::wire::status::{Need, Status};
 use kestrel_shred::{CodedSet, PAYLOAD_BYTES, Slot, VerifiedShred};
 
 use super::circle::{Circle, circle_of};
+use super::statuses::LONGEST_PAUSE;
 use super::{blind, next_beat};
 use crate::policy::{PROMISED_WITHIN, QUIET_PERIOD, READING_RATE, SEND_BY, UNKNOWN_ROUND_TRIP};
 use crate::tree::pace;
@@ -268,6 +269,10 @@ impl Pushes {
         stand_ins: Option<usize>,
     ) {
         let ward = self.wards.entry(to).or_insert_with(|| Ward::new(env.now, &self.kept));
+        // Its answers are only late, or it has just come back. The sets are kept for it until it says what it lacks.
+        if env.now < out.lines.counts(to).heard_at + LONGEST_PAUSE {
+            return;
+        }
         (ward.heard_at, ward.is_blind) = (env.now, true);
         let Some(&(slot, _)) = ward.pushes.keys().next() else { return };
         let epoch = env.cluster.epoch(slot);

@@ -15,7 +15,7 @@ use kestrel_link::wire::stripes::{STRIPES, StripeSet};
 use super::layout::{Layout, Recipients};
 
 /// A wish stands for this long, in which its sender repeats it about three times.
-pub(super) const WISH_LIFETIME: Duration = ms(15_000);
+pub(super) const WISH_LIFETIME: Duration = ms(40_000);
 
 pub(super) struct Leaves {
     layout: Arc<Layout>,

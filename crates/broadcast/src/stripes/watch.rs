@@ -1,6 +1,6 @@
 //! Whom this node probes next. The rate is the same whatever the cluster's size, its blocks or who leads.
 //!
-//! One member of a *rota* is probed in each round. A probe that cannot wait for its turn goes ahead of it, up to a
+//! One member of a *rota* is probed in every third round. A probe that cannot wait for its turn goes ahead of it, up to a
 //! fixed ceiling: a changed wish, a repeat of one that got no answer, or a first look at a member.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -13,6 +13,8 @@ use kestrel_link::time::{Time, ms};
 
 /// The time between two rounds of probes.
 pub(super) const ROUND: Duration = ms(20);
+/// The time between two probes of the rota. Among 2,000 members it then goes round in about 13 s.
+pub(super) const ROTA_SPACING: Duration = ms(60);
 /// The most probes out of turn in one round. A node that has started needs about 1,400 among 2,000 members.
 const MOST_OUT_OF_TURN: usize = 16;
 /// A member that answers is probed at most this often, unless it must be told a wish.
@@ -27,6 +29,8 @@ pub(super) fn is_down(reach: Reach) -> bool {
 #[derive(Default)]
 pub(super) struct Watch {
     rota: Vec<ValidatorIndex>,
+    /// When its next member is due.
+    pub(super) rota_at: Time,
     /// No member is in it twice.
     out_of_turn: VecDeque<ValidatorIndex>,
     /// When each unanswered probe is to be repeated.
