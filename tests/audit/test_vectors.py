@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 from blake3 import blake3
+from nacl.bindings import crypto_shorthash_siphash24
 from nacl.signing import SigningKey
 
 from spec import coding, duty, maps, shreds, wire
@@ -92,6 +93,8 @@ def test_transport_keys_match():
 
 def test_messages_match():
     block = wire.u64(PARENT[0]) + PARENT[1]
+    pair_key = wire.Link(RULES.id, KEYS[0], RULES.members[11].key).pair_key
+    fingerprint = crypto_shorthash_siphash24(PARENT[1] + bytes([7, wire.SHOWN]), pair_key)[:4]
     report = wire.encode_report(wire.Report([0, 35, None, 900], 83, {2, 17}, 0x47, 1))
     shred = shreds.cut(RULES, LEADER, SLOT, PARENT, b"x")[0][0]
     header, signed = shred.header, bytes(shred.header) + shred.signature
@@ -117,6 +120,9 @@ def test_messages_match():
         "ask_status": (wire.ASK_STATUS, NONCE, wire.u64(1, 2, 4)),
         "shown_header_of_the_block_x": (wire.SHOWN, 0, signed),
         "shown_half_with_that_header": (wire.SHOWN, 1, signed + PARENT[1]),
+        "shown_fingerprint_of_the_parent_to_validator_11": (wire.SHOWN, 3, b"\3" + fingerprint),
+        "shown_ask_headers_of_3_and_300": (wire.SHOWN, 4, b"\3\xa9\2"),
+        "shown_ask_shreds": (wire.SHOWN, 5, b"\3"),
         "shown_lacking": (wire.SHOWN, 2, PARENT[1]),
         "receipt_of_1_to_5_for_a_link": (17, 2 << 32 | 1, struct.pack("<IIIB", 3, 4, 5, 1)),
         "nothing": (wire.NOTHING, NONCE),
