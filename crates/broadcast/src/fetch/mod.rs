@@ -89,7 +89,7 @@ impl Fetcher {
     /// The places that the next round may ask for.
     pub fn places(&self, env: &Env) -> impl Iterator<Item = Slot> {
         let wanted = self.plan.wants.iter().map(|want| want.block.slot);
-        wanted.chain(env.schedule().live_slots(env.now))
+        wanted.chain(self.plan.places(env).into_iter().map(|(slot, _)| slot))
     }
 
     /// Says how far a follower's feed has got with those.

@@ -241,11 +241,10 @@ impl<'a> Round<'a> {
         if self.env.cluster.clock().has_long_slots() {
             self.wake_at = self.wake_at.min(now + delay.max(TAIL_PERIOD));
         }
-        for slot in schedule.live_slots(now) {
+        for (slot, class) in self.plan.places(self.env) {
             self.visited += 1;
-            let class = self.plan.places.get(&slot).copied().unwrap_or(Some(Class::Live));
-            let is_taken = |class| self.takes(class, self.assembly.sets(slot).next().is_some());
-            if class.is_some_and(is_taken) && self.has_come(self.timing.not_before(slot)) {
+            let is_taken = self.takes(class, self.assembly.sets(slot).next().is_some());
+            if is_taken && self.has_come(self.timing.not_before(slot)) {
                 self.place(slot);
             }
         }

@@ -105,7 +105,11 @@ impl Timing<'_> {
     /// By when the last batch of `slot` must have crossed a link, as far as is known.
     pub(super) fn sent_by(&self, slot: Slot, named_at: Time) -> Time {
         let signed_by = named_at.min(self.assembly.last_set_seen(slot));
-        let crossed = signed_by + time_for_a_batch(&self.env.cluster, slot);
+        // Most places that are looked at have no block, and the time of a batch is slow to work out.
+        let crossed = match signed_by {
+            Time::NEVER => Time::NEVER,
+            _ => signed_by + time_for_a_batch(&self.env.cluster, slot),
+        };
         crossed.min(self.assembly.reached_peers(slot))
     }
 

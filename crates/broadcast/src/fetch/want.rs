@@ -1,7 +1,5 @@
 //! What the layer above may ask the [`Fetcher`](super::Fetcher) for, and what it can read back.
 
-use std::collections::BTreeMap;
-
 use kestrel_link::io::env::Env;
 use kestrel_link::time::Time;
 use kestrel_shred::{BlockRef, Header, Slot};
@@ -112,14 +110,23 @@ impl Want {
 pub struct Plan {
     /// The blocks that are wanted by id, most important first.
     pub wants: Vec<Want>,
-    /// The live places that are not simply [`Class::Live`]. `None` means that no block of the place is wanted
-    /// unless by its id.
-    pub places: BTreeMap<Slot, Option<Class>>,
+    /// The live places to repair, the latest first, if not all are. A block of any other is wanted only by its id.
+    pub places: Option<Vec<(Slot, Class)>>,
     /// The places of the blocks that everything else waits for. A busy peer's refusals do not make the requests for
     /// them rare.
     pub blocking: Vec<Slot>,
     /// When a round is due even if no request is.
     pub renew_at: Option<Time>,
+}
+
+impl Plan {
+    /// The live places to repair, the latest first.
+    pub(super) fn places(&self, env: &Env) -> Vec<(Slot, Class)> {
+        self.places.clone().unwrap_or_else(|| {
+            let live = env.cluster.open_places(env.now, |_| false);
+            live.into_iter().map(|slot| (slot, Class::Live)).collect()
+        })
+    }
 }
 
 /// What the headers of a block show.

@@ -241,12 +241,13 @@ impl Assembly {
         }
     }
 
-    /// The blocks that the layer above has claimed, and that the node still `lacks`.
+    /// The blocks of `slots` that the layer above has claimed, and that the node still `lacks`.
     pub fn blocks_being_written(
         &self,
+        slots: impl std::ops::RangeBounds<Slot>,
         lacks: impl Fn(BlockRef) -> bool + Copy,
     ) -> impl Iterator<Item = BlockInfo> {
-        self.slots.values().flat_map(move |state| {
+        self.slots.range(slots).flat_map(move |(_, state)| {
             let ends =
                 state.sets().filter(move |it| it.claimed && it.header.block().is_some_and(lacks));
             ends.filter_map(|last| Some(state.block(last)?.0))

@@ -160,8 +160,9 @@ impl Ledger {
     ) {
         let (env, assembly) = (&link.env, &broadcast.ingest.assembly);
         // A block on its way to the disk must be gone before the epoch is there, or a restart would find it.
-        let coming = assembly
-            .blocks_being_written(|block| slots.contains(&block.slot) && self.forks.lacks(block));
+        let coming = assembly.blocks_being_written(.., |block| {
+            slots.contains(&block.slot) && self.forks.lacks(block)
+        });
         let all = coming.chain(self.forks.in_slots(slots.clone()));
         let mut blocks = Vec::from_iter(all.filter(|info| env.rules_out(info)));
         if !blocks.is_empty() {

@@ -83,7 +83,7 @@ impl Ledger {
         let fetched = assembly
             .slots()
             .filter(|&it| self.wants.is_refetching(it) || self.write_queue.bulk.has(it));
-        let written = assembly.blocks_being_written(|block| self.forks.lacks(block));
+        let written = assembly.blocks_being_written(.., |block| self.forks.lacks(block));
         broadcast.pin(fetched.chain(written.map(|info| info.block.slot)).collect());
     }
 
@@ -100,7 +100,10 @@ impl Ledger {
         // A host that has handed over runs under a key that is no member's, and has not signed the block.
         let is_void = link.env.me.is_some() && link.env.is_usurper(block.slot, link.env.public_key);
         let is_lacking = self.forks.lacks(block) && !is_void;
-        let mut writing = broadcast.ingest.assembly.blocks_being_written(|it| it == block);
+        let mut writing = broadcast
+            .ingest
+            .assembly
+            .blocks_being_written(block.slot..=block.slot, |it| it == block);
         let awaits_disk = self.finality.is_closing(block.slot) || writing.next().is_some();
         let is_overdue = link.env.now - since.max(link.env.awake_since) >= STORE_PATIENCE;
         if is_lacking && awaits_disk && !is_overdue {

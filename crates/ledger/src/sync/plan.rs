@@ -73,9 +73,9 @@ impl Planner<'_> {
         let blocking = Vec::from_iter(
             finality.values().filter_map(|lane| Some(lane.trail.next_block()?.slot)),
         );
-        let live = self.env.schedule().live_slots(self.env.now);
-        let places =
-            live.into_iter().map(|slot| (slot, self.class_of_place(orphans, slot))).collect();
+        let open = self.env.cluster.open_places(self.env.now, |it| self.forks.is_final(it));
+        let with_class = |slot| Some((slot, self.class_of_place(orphans, slot)?));
+        let places = Some(open.into_iter().filter_map(with_class).collect());
         let Room::Live { bulk } = self.room else {
             orphans.wanted = to_root.iter().map(|it| it.block.slot).collect();
             let renew_at = Some(self.env.now + SKIPPED_ROUND_DELAY);
@@ -161,7 +161,7 @@ impl Planner<'_> {
     /// An equivocated slot is left out, since only the version that the chain needs is worth fetching, and that is
     /// wanted by id.
     fn class_of_place(&self, orphans: &Orphans, slot: Slot) -> Option<Class> {
-        let is_settled = self.deadlines.is_settled(slot) || self.forks.is_final(slot);
+        let is_settled = self.deadlines.is_settled(slot);
         if is_settled || self.equivocations.has(slot) || slot < self.forks[slot].first_slot() {
             return None;
         }

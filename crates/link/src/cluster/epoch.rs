@@ -274,6 +274,11 @@ impl Epoch {
         usize::from(lane.0) < if self.has_list() { self.leaders.len() } else { self.staked_count }
     }
 
+    /// No more lanes than this have a leader.
+    pub(super) fn most_led_lanes(&self) -> usize {
+        if self.has_list() { self.leaders.len() } else { self.staked_count }
+    }
+
     /// The leader of `lane` in `slot`; `None` if the epoch has too few leaders for that lane.
     pub(super) fn leader(
         &self,

@@ -561,6 +561,13 @@ impl Cluster {
         self.schedule.kind().is_clock() || epoch.has_list()
     }
 
+    /// The live places that have started, may have a leader and are not final, the latest first. All of a lane's places
+    /// before a final one must be final too.
+    pub fn open_places(&self, now: Time, is_final: impl Fn(Slot) -> bool) -> Vec<Slot> {
+        let led = self.epochs.iter().map(|it| it.most_led_lanes()).max().unwrap_or(0);
+        self.schedule.open_slots(now, led, is_final)
+    }
+
     fn epoch_leader(&self, place: Slot) -> Option<ValidatorIndex> {
         let lanes = self.schedule.lanes();
         self.epoch(place).leader(self.id, lanes.slot_of(place), self.schedule.lane_of(place))

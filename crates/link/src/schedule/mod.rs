@@ -214,15 +214,30 @@ impl Schedule {
 
     /// The slots that have started and are live at `now`, the latest first.
     pub fn live_slots(&self, now: Time) -> Vec<Slot> {
-        let is_live = |&slot: &Slot| now < self.live(slot).end;
-        let Some(openings) = &self.openings else {
-            let end = self.lanes.first_place(self.clock.next_after(now));
-            return (0..end.0).rev().map(Slot).take_while(is_live).collect();
-        };
-        let recent = |lane: Lane| {
-            openings[self.only.unwrap_or(lane)].recent().map(move |it| self.lanes.place(it, lane))
-        };
-        let mut live = Vec::from_iter(self.lanes.iter().flat_map(recent).filter(is_live));
+        self.open_slots(now, self.lanes.count(), |_| false)
+    }
+
+    /// Those of them that are not final. On the clock only the first `lanes` count, and each is walked no further back than
+    /// to a final slot, so the cost follows what is undecided and not how long slots are live.
+    pub(crate) fn open_slots(
+        &self,
+        now: Time,
+        lanes: usize,
+        is_final: impl Fn(Slot) -> bool,
+    ) -> Vec<Slot> {
+        let is_open = |&slot: &Slot| !is_final(slot) && now < self.live(slot).end;
+        let mut live = Vec::new();
+        for lane in self.lanes.iter() {
+            let place = |slot| self.lanes.place(slot, lane);
+            if let Some(openings) = &self.openings {
+                live.extend(
+                    openings[self.only.unwrap_or(lane)].recent().map(place).filter(is_open),
+                );
+            } else if usize::from(lane.0) < lanes {
+                let started = (0..self.clock.next_after(now).0).rev();
+                live.extend(started.map(|it| place(Slot(it))).take_while(is_open));
+            }
+        }
         live.sort_unstable_by(|a, b| b.cmp(a));
         live
     }

@@ -95,3 +95,23 @@ fn a_lane_that_is_opened_after_the_others_were_found_empty_is_still_asked_about(
     net.run(1700);
     assert_eq!(net.nodes[ASKER].completed(block), Some(true));
 }
+
+// Bug 2024.
+#[test]
+fn repair_looks_at_no_lane_without_a_leader_and_at_nothing_below_a_root() {
+    let (lanes, leaders) = (Lanes::new(256).unwrap(), Vec::new());
+    let file = ValidatorFile { lanes, slot_ms: 10, slots_per_leader: 0, leaders, ..file([1; 3]) };
+    let cluster = kestrel_protocol::Cluster::new(file).unwrap();
+    let (now, looks) = (cluster.clock().start(Slot(1000)), std::cell::Cell::new(0));
+    // Lane 2 has no root, and so is open for as long as its slots are live.
+    let is_final = |place: Slot| {
+        looks.set(looks.get() + 1);
+        lanes.lane_of(place).0 != 2 && lanes.slot_of(place) <= Slot(995)
+    };
+    let open = cluster.open_places(now, is_final);
+    assert_eq!(looks.get(), open.len() + 3);
+    let mut live = cluster.schedule().live_slots(now);
+    assert!(live.len() > 100_000);
+    live.retain(|&it| cluster.signer(it).is_some() && !is_final(it));
+    assert_eq!(open, live);
+}
