@@ -106,16 +106,19 @@ impl<const BITS: usize> Multiples<BITS> {
 
     fn times(&self, scalar: &Scalar) -> EdwardsPoint {
         let byte = |at: usize| scalar.as_bytes().get(at).map_or(0, |&byte| usize::from(byte));
-        let (mut sum, mut carry) = (EdwardsPoint::default(), 0);
-        for (place, multiples) in self.0.chunks(Self::LARGEST_DIGIT).enumerate() {
+        let places = self.0.chunks(Self::LARGEST_DIGIT).enumerate();
+        let terms = places.scan(0, |carry, (place, multiples)| {
             let (at, shift) = (place * BITS / 8, place * BITS % 8);
-            let value = ((byte(at) | byte(at + 1) << 8) >> shift) % (1 << BITS) + carry;
-            carry = usize::from(value > Self::LARGEST_DIGIT);
-            match value.abs_diff(carry << BITS) {
-                0 => {}
-                digit if carry == 0 => sum += &multiples[digit - 1],
-                digit => sum -= &multiples[digit - 1],
-            }
+            let value = ((byte(at) | byte(at + 1) << 8) >> shift) % (1 << BITS) + *carry;
+            *carry = usize::from(value > Self::LARGEST_DIGIT);
+            let digit = value.abs_diff(*carry << BITS);
+            Some(digit.checked_sub(1).map(|it| (&multiples[it], *carry == 0)))
+        });
+        // A node that has slept finds no table in its caches. Reading all the terms first lets the misses overlap.
+        terms.clone().flatten().for_each(|(term, _)| _ = std::hint::black_box(*term));
+        let mut sum = EdwardsPoint::default();
+        for (term, is_positive) in terms.flatten() {
+            if is_positive { sum += term } else { sum -= term }
         }
         sum
     }
