@@ -10,6 +10,7 @@ pub(crate) mod byte_stream;
 pub(crate) mod command;
 pub(crate) mod deliveries;
 pub(crate) mod epoch_check;
+mod feed;
 pub(crate) mod mailbox;
 pub(crate) mod numbering;
 mod open_calls;

@@ -5,12 +5,10 @@ use std::collections::VecDeque;
 
 use kestrel_protocol::{Event, Time};
 use kestrel_shred::Lane;
-use tokio::sync::mpsc;
 
+pub(crate) use crate::client::feed::Feed;
+use crate::client::feed::{self, Feeder};
 use crate::error::Error;
-
-/// How many events a client may fall behind before it is cut off. That is some minutes' worth.
-const MAX_BACKLOG: usize = 4096;
 
 /// The most subscriptions that may be open. The same limit applies separately to byte streams.
 const MAX_QUEUES: usize = 256;
@@ -32,33 +30,13 @@ pub struct TimedEvent {
     pub replayed: bool,
 }
 
-/// A client's end of its queue.
-pub(crate) struct Feed<T = TimedEvent> {
-    queue: mpsc::Receiver<Result<T, Error>>,
-    end: Error,
-}
-
-impl<T> Feed<T> {
-    pub(crate) async fn next(&mut self) -> Result<T, Error> {
-        let next = self.queue.recv().await.unwrap_or_else(|| Err(self.end.clone()));
-        next.inspect_err(|error| self.end = error.clone())
-    }
-
-    /// Whether nothing is queued.
-    pub(crate) fn is_empty(&self) -> bool {
-        self.queue.is_empty()
-    }
-}
-
 /// Whether a queue takes an item.
 type Filter<T> = fn(&T) -> bool;
-
-type Sender<T> = mpsc::Sender<Result<T, Error>>;
 
 /// The node's ends of the queues of all subscriptions, all byte streams or all deliveries.
 pub(crate) struct Queues<T = TimedEvent> {
     /// Each with the only lane that it takes, if it does not take all.
-    queues: Vec<(Sender<T>, Option<Lane>, Filter<T>)>,
+    queues: Vec<(Feeder<T>, Option<Lane>, Filter<T>)>,
     cut_off: u64,
 }
 
@@ -86,23 +64,27 @@ impl<T: Clone> Queues<T> {
         if self.queues.len() == MAX_QUEUES {
             return Err(Error::TooManySubscribers);
         }
-        // The extra place is for the `Lagged` error, which is sent when the queue is otherwise
-        // full.
-        let (sender, queue) = mpsc::channel(MAX_BACKLOG + 1);
-        self.queues.push((sender, only, takes));
-        Ok(Feed { queue, end: Error::Stopped })
+        let (feeder, feed) = feed::new();
+        self.queues.push((feeder, only, takes));
+        Ok(feed)
     }
 
+    /// Queues `item`. Readers that are waiting hear of it only by [`Self::wake`].
     pub(crate) fn deliver(&mut self, lane: Option<Lane>, item: &T) {
-        self.queues.retain(|(queue, only, takes)| {
+        self.queues.retain_mut(|(queue, only, takes)| {
             if !takes(item) || only.zip(lane).is_some_and(|(only, lane)| only != lane) {
                 return true;
+            } else if queue.is_closed() {
+                return false;
             }
-            let has_room = queue.capacity() > 1;
+            let has_room = queue.push(item.clone());
             self.cut_off += u64::from(!has_room);
-            let next = if has_room { Ok(item.clone()) } else { Err(Error::Lagged) };
-            queue.try_send(next).is_ok() && has_room
+            has_room
         });
+    }
+
+    pub(crate) fn wake(&mut self) {
+        self.queues.iter_mut().for_each(|(queue, ..)| queue.wake());
     }
 }
 
@@ -150,6 +132,7 @@ mod tests {
 
     use super::*;
     use crate::block_on;
+    use crate::client::feed::MAX_BACKLOG;
 
     fn missing(slot: usize) -> TimedEvent {
         TimedEvent {
