@@ -12,6 +12,9 @@ use crate::disk::reads::Reads;
 use crate::error::Error;
 use crate::reply::Reply;
 
+/// A block of up to this size is read as it is opened, which costs less than waking the read thread again.
+const SMALL_BLOCK_BYTES: u32 = 32 << 10;
+
 /// What the protocol knows that the store does not, at the moment before a block is looked for.
 pub(crate) struct Standing {
     /// Whether a block that the store lacks is known not to exist.
@@ -61,8 +64,7 @@ enum Amount {
 enum Ahead {
     /// It has not been started. There are no sets if the block has moved to the archive.
     Idle(Option<BlockSets>),
-    /// The reply is `None` if the block has moved to the archive meanwhile.
-    Local(Reply<Option<(Vec<Set>, BlockSets)>>),
+    Local(Reply<(Ahead, Vec<Set>)>),
     Archived(Reply<Vec<Set>>),
     Finished,
     Failed(Error),
@@ -77,11 +79,19 @@ impl BlockReader {
         standing: Standing,
     ) -> Result<Self, Error> {
         let can_deny = standing.can_deny;
-        let found = reads.start(move |reader| find(reader, slot, id, &standing)).await;
-        let (info, sets, rooted) = found.map_err(|error| claim(error, can_deny).in_slots(lanes))?;
-        let is_archived = sets.as_ref().is_none_or(BlockSets::has_moved);
-        let (ahead, run) = match sets {
-            Some(sets) => (Ahead::Idle(Some(sets)), Vec::new()),
+        let found = reads.start(move |reader| {
+            let (info, sets, rooted) = find(reader, slot, id, &standing)?;
+            let is_archived = sets.as_ref().is_none_or(BlockSets::has_moved);
+            let begin = |sets| match info.len <= SMALL_BLOCK_BYTES && !is_archived {
+                true => or_failed(read_local(sets, Amount::Run), can_deny),
+                false => (Ahead::Idle(Some(sets)), Vec::new()),
+            };
+            Ok((info, sets.map(begin), rooted, is_archived))
+        });
+        let (info, local, rooted, is_archived) =
+            found.await.map_err(|error| claim(error, can_deny).in_slots(lanes))?;
+        let (ahead, run) = match local {
+            Some(begun) => begun,
             None => {
                 let run = reads
                     .start_archived(info.block, 0, 1)
@@ -166,17 +176,12 @@ impl BlockReader {
                     self.start_read(amount);
                     continue;
                 }
-                Ahead::Local(reply) => reply.await.map(|read| match read {
-                    Some((run, _)) if run.is_empty() => (Ahead::Finished, run),
-                    Some((run, sets)) => (Ahead::Idle(Some(sets)), run),
-                    None => (Ahead::Idle(None), Vec::new()),
-                }),
+                Ahead::Local(reply) => reply.await,
                 Ahead::Archived(reply) => reply.await.map(|run| (after_archived(&run), run)),
                 Ahead::Finished => return Ok(None),
                 Ahead::Failed(error) => return Err(error.clone().in_slots(self.lanes)),
             };
-            let failed = |error| (Ahead::Failed(claim(error, self.can_deny)), Vec::new());
-            let (ahead, run) = read.unwrap_or_else(failed);
+            let (ahead, run) = or_failed(read, self.can_deny);
             (self.run, self.ahead) = (run.into_iter(), ahead);
         }
     }
@@ -185,13 +190,7 @@ impl BlockReader {
     fn start_read(&mut self, amount: Amount) {
         let Ahead::Idle(sets) = &mut self.ahead else { return };
         self.ahead = match sets.take() {
-            Some(mut sets) => Ahead::Local(self.reads.start(move |_| {
-                let run = match amount {
-                    Amount::Run => sets.next_run(),
-                    Amount::OneSet => sets.next().into_iter().collect(),
-                };
-                Ok(if_local(run)?.map(|run| (run, sets)))
-            })),
+            Some(sets) => Ahead::Local(self.reads.start(move |_| read_local(sets, amount))),
             None => {
                 let most = if amount == Amount::Run { usize::MAX } else { 1 };
                 let first = self.returned + self.run.len();
@@ -274,9 +273,30 @@ fn find(
     }
 }
 
+/// Reads the next of `sets`, and says what follows them.
+fn read_local(mut sets: BlockSets, amount: Amount) -> Result<(Ahead, Vec<Set>), Error> {
+    let run = match amount {
+        Amount::Run => sets.next_run(),
+        Amount::OneSet => sets.next().into_iter().collect(),
+    };
+    Ok(match if_local::<Vec<Set>>(run)? {
+        Some(run) if is_last(&run) => (Ahead::Finished, run),
+        Some(run) => (Ahead::Idle(Some(sets)), run),
+        None => (Ahead::Idle(None), Vec::new()),
+    })
+}
+
+fn or_failed(read: Result<(Ahead, Vec<Set>), Error>, can_deny: bool) -> (Ahead, Vec<Set>) {
+    read.unwrap_or_else(|error| (Ahead::Failed(claim(error, can_deny)), Vec::new()))
+}
+
+fn is_last(run: &[Set]) -> bool {
+    run.last().is_none_or(|set| set.header().last)
+}
+
 /// What follows a run from the archive.
 fn after_archived(run: &[Set]) -> Ahead {
-    if run.last().is_none_or(|set| set.header().last) { Ahead::Finished } else { Ahead::Idle(None) }
+    if is_last(run) { Ahead::Finished } else { Ahead::Idle(None) }
 }
 
 /// Turns "moved to the archive" into `None`.
