@@ -17,8 +17,9 @@ use kestrel_protocol::{
     Body, Cluster, Greeting, Parcel, SendRank, Time, Train, Transmit, Uncached, ValidatorIndex,
 };
 use kestrel_scenario::link::{Arrival, Link, Network};
+use kestrel_scenario::scenario::Latency;
 use kestrel_scenario::script::Script;
-use kestrel_scenario::time::{self, Micros, NEVER, Span};
+use kestrel_scenario::time::{self, MILLI, Micros, NEVER, Span};
 use tokio::sync::mpsc::UnboundedSender;
 
 use super::throttle::Throttle;
@@ -47,7 +48,7 @@ pub(super) struct LinkHook {
     /// Emptied values of `held`, kept so that their memory can be reused.
     emptied: Vec<Held>,
     /// Release times are rounded up to a multiple of this, so that one wake-up serves many packets.
-    /// The rounding takes the place of up to half of the scenario's jitter.
+    /// The rounding takes the place of up to half of the scenario's jitter, and is small beside a fixed latency.
     grain: Micros,
     /// The node's monotonic time at genesis, in microseconds. No fault moves it.
     genesis: Micros,
@@ -68,7 +69,12 @@ impl LinkHook {
         notes: UnboundedSender<ChildMessage>,
     ) -> Self {
         tally.lock().expect("no holder panics").addressed = vec![0; script.world.nodes.len()];
-        let grain = time::from_ms((script.scenario.network.jitter_ms / 2.0).clamp(1.0, 2.5));
+        let network = &script.scenario.network;
+        let least = match network.latency {
+            Latency::Fixed(one_way) if one_way > 0 => (one_way / 10).clamp(1, MILLI),
+            _ => MILLI,
+        };
+        let grain = time::from_ms((network.jitter_ms / 2.0).min(2.5)).max(least);
         Self {
             link: Link::new(Network::new(script.clone()), node).beside_jitter(grain),
             grain,
