@@ -45,6 +45,7 @@ pub mod stripes;
 pub use broadcast::{Broadcast, Stepping};
 pub use in_order::InOrder;
 pub use ingest::assembly::Regather;
+pub use kestrel_plane::steering::class_of;
 pub use kestrel_plane::{Delivery, Remote, Reports, tree};
 pub use output::{Output, Stray};
 pub use relay::forward::for_a_leaf;

@@ -62,6 +62,7 @@ pub struct NodeFile {
     #[serde(default, deserialize_with = "Size::as_usize")]
     max_datagram_bytes: Option<usize>,
     turn_us: Option<u64>,
+    shards: Option<usize>,
     max_send_threads: Option<usize>,
     max_worker_threads: Option<usize>,
     flood_filter_threads: Option<usize>,
@@ -253,6 +254,9 @@ impl NodeFile {
         if let Some(beat) = self.turn_us.map(Duration::from_micros) {
             (config.least_turn, config.turn) = (beat, beat);
         }
+        let width =
+            |it| kestrel_protocol::Width::new(it).context("`shards` must be 1, 2, 4, 8 or 16");
+        config.shards = self.shards.map(width).transpose()?;
         config.max_worker_threads = self.max_worker_threads.unwrap_or(config.max_worker_threads);
         config.max_send_threads = self.max_send_threads.unwrap_or(config.max_send_threads);
         config.flood_filter_threads =

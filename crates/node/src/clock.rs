@@ -24,9 +24,21 @@ const STEP: Duration = Duration::from_millis(100);
 /// Says how many milliseconds the node's wall clock is now ahead of the system's.
 pub type ClockOffset = Box<dyn Fn() -> i64 + Send>;
 
-pub(crate) struct Clock {
+/// The node's monotonic time, for any thread.
+#[derive(Clone, Copy)]
+pub(crate) struct Monotonic {
     /// When the node started, by the system's monotonic clock and by its wall clock.
     origin: (Duration, Time),
+}
+
+impl Monotonic {
+    pub(crate) fn now(self) -> Time {
+        self.origin.1 + uptime().saturating_sub(self.origin.0)
+    }
+}
+
+pub(crate) struct Clock {
+    pub(crate) monotonic: Monotonic,
     rigged_offset: Option<ClockOffset>,
     wall: WallOffset,
     steps: u64,
@@ -35,15 +47,16 @@ pub(crate) struct Clock {
 impl Clock {
     pub(crate) fn new(rigged_offset: Option<ClockOffset>) -> Self {
         let wall = WallOffset::from_ms(rigged_offset.as_ref().map_or(0, |offset| offset()));
-        Self { origin: (uptime(), system_time()), rigged_offset, wall, steps: 0 }
+        let monotonic = Monotonic { origin: (uptime(), system_time()) };
+        Self { monotonic, rigged_offset, wall, steps: 0 }
     }
 
     /// Reads both clocks, and gives the monotonic time.
     pub(crate) fn now(&mut self) -> Time {
         let rigged = WallOffset::from_ms(self.rigged_offset.as_ref().map_or(0, |offset| offset()));
-        let before = self.monotonic();
+        let before = self.monotonic.now();
         let wall = rigged.to_wall(system_time());
-        let after = self.monotonic();
+        let after = self.monotonic.now();
         self.note_reading(before, wall, after);
         after
     }
@@ -56,10 +69,6 @@ impl Clock {
     /// How often the wall clock has jumped, either way.
     pub(crate) fn steps(&self) -> u64 {
         self.steps
-    }
-
-    fn monotonic(&self) -> Time {
-        self.origin.1 + uptime().saturating_sub(self.origin.0)
     }
 
     /// Takes a reading: the wall clock showed `wall` at some monotonic time between `before` and

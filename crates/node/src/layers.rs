@@ -5,9 +5,9 @@ use std::ops::{Deref, DerefMut};
 
 use bytes::Bytes;
 use kestrel_protocol::{
-    Broadcast, Done, Job, KeeperResult, KeeperTask, Link, NotReady, PeerTable, Protocol,
-    PublishError, SignerFault, Standalone, Time, Topic, ValidatorIndex, VoteError, WallOffset,
-    Workers,
+    Broadcast, Delivery, Done, Job, KeeperResult, KeeperTask, Link, NotReady, PeerTable, Protocol,
+    PublishError, Remote, Reports, SignerFault, Standalone, Time, Topic, ValidatorIndex, VoteError,
+    WallOffset, Width, Workers,
 };
 use kestrel_shred::{BlockRef, PublicKey, SignRequest, Slot, VerifiedHeader};
 
@@ -87,6 +87,18 @@ impl Layers {
 
     pub(crate) fn receive_datagrams(&mut self, now: Time, datagrams: &[&[u8]]) {
         either!(self.receive_datagrams(now, datagrams))
+    }
+
+    pub(crate) fn split(&mut self, width: Width, send_themselves: bool) -> Vec<Remote> {
+        either!(self.split(width, send_themselves))
+    }
+
+    pub(crate) fn take_deliveries(&mut self, deliver: impl FnMut(usize, Vec<Delivery>)) {
+        either!(self.take_deliveries(deliver))
+    }
+
+    pub(crate) fn hear(&mut self, now: Time, reports: Reports) {
+        either!(self.hear(now, reports))
     }
 
     pub(crate) fn use_workers(&mut self, workers: Workers) {

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::{io, thread};
 
-use kestrel_protocol::{Identity, Standalone, Uncached};
+use kestrel_protocol::{Identity, Standalone, Uncached, Width};
 use kestrel_shred::PublicKey;
 use tokio::sync::watch;
 
@@ -34,6 +34,7 @@ use crate::node::Node;
 use crate::open::{Opened, open};
 use crate::quic::Lender;
 use crate::serving::Serving;
+use crate::shards::{Setting, Shards, usual_width};
 use crate::signer::Signing;
 use crate::takeover::{HostKeys, Tenure};
 use crate::transport::Transport;
@@ -115,7 +116,8 @@ fn launch(
 ) -> Result<Transport, StartError> {
     let own_key = tenure.host.first().key;
     let listed = default_bind(layers.cluster(), &own_key, clock.now());
-    let listener = listen(&config, own_key, listed, may_lack_epoch(&layers, clock.now()))?;
+    let width = config.shards.unwrap_or_else(|| width_of(&config, &layers, own_key));
+    let listener = listen(&config, (own_key, width), listed, may_lack_epoch(&layers, clock.now()))?;
     layers.announce_address(config.public_address);
     let (address, socket) = (listener.watch_address(), listener.socket.clone());
 
@@ -133,6 +135,19 @@ fn launch(
     let outbox = Outbox::new(socket.clone(), config.max_send_threads);
     let quic = Lender::new(socket.clone(), &layers, config.spare_key.clone(), clock.now());
     let dock = quic.dock.clone();
+    if width > Width::ONE && config.offloads && !(socket.has_gso() && socket.has_gro()) {
+        tracing::warn!("the system refuses GSO or GRO, so the node carries less than it could");
+    }
+    let setting = Setting {
+        socket: socket.clone(),
+        clock: clock.monotonic,
+        mailer: mailer.clone(),
+        quic: dock.clone(),
+        beats: config.least_turn..=config.turn,
+    };
+    let shards =
+        Shards::start(&mut layers, width, config.hook.is_none().then_some(&outbox), &setting);
+    let shards = shards.map_err(StartError::Threads)?;
     let readers = Readers::new(socket, config.flood_filter_threads);
     readers.share_port_with(dock.clone());
     let (hook, link_watch) = (config.hook.take(), LinkWatch::default());
@@ -146,6 +161,7 @@ fn launch(
     layers.draw_references_from(|| u64::from_le_bytes(files::random()));
     let names = NameRetries::default();
     let machine = Machine {
+        shards,
         listener,
         clock,
         hook,
@@ -176,9 +192,16 @@ fn launch(
     })
 }
 
+/// Several shards gain nothing while all that they get passes the packet thread, as it does for a hook or a follower.
+fn width_of(config: &Config, layers: &Layers, key: PublicKey) -> Width {
+    let cores = thread::available_parallelism().map_or(1, usize::from);
+    let usual = usual_width(layers.cluster(), &key, layers.env.now, cores);
+    if config.hook.is_some() { Width::ONE } else { usual }
+}
+
 fn listen(
     config: &Config,
-    key: PublicKey,
+    (key, width): (PublicKey, Width),
     listed: Option<SocketAddr>,
     lacks_epoch: bool,
 ) -> Result<Listener, StartError> {
@@ -189,6 +212,8 @@ fn listen(
     let options = SocketOptions {
         buffer_bytes: config.socket_buffer_bytes,
         offloads: config.offloads,
+        // A hook sees every datagram, so the packet thread must read them all.
+        width: if config.hook.is_some() { Width::ONE } else { width },
         follows_epochs: configured.is_none(),
     };
     let listener = Listener::bind(bind, options).or_else(|error| match error.kind() {

@@ -23,6 +23,8 @@ pub struct Stats {
     pub disk: DiskStats,
     /// How much room the history takes, and what has moved to the archive.
     pub history: HistoryStats,
+    /// How many shards handle the node's shreds.
+    pub shards: usize,
     /// The worker threads that are running.
     pub worker_threads: usize,
     /// How often the wall clock has jumped.

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
+use kestrel_link::cluster::Cluster;
 use kestrel_link::cluster::guests::Precedence;
 use kestrel_link::envelope::Train;
 use kestrel_link::io::counters::Counter;
@@ -28,7 +29,8 @@ pub const MOST_LATENESS: Duration = ms(25);
 const PROGRESS_PERIOD: Duration = ms(3);
 
 /// A packet is dropped while this many wait for the core. Evidence has room that nothing else can take.
-const ROOM_FOR_FOLLOWERS: usize = 512;
+const ROOM_FOR_FOLLOWERS_AND_OLD_SLOTS: usize = 512;
+const ROOM_FOR_RECORDINGS: usize = 2048;
 const ROOM_FOR_PACKETS: usize = 4096;
 const ROOM_FOR_EVIDENCE: usize = 8192;
 
@@ -112,15 +114,25 @@ struct End {
 }
 
 impl End {
+    fn waiting_packets(&self) -> usize {
+        self.packets + self.unheard.packets.load(Relaxed)
+    }
+
     fn has_room_for(&self, came: &Handover) -> bool {
-        let room = match came.packet.body {
+        let is_over = |slot| self.env.now >= self.env.schedule().live(slot).end;
+        let room = match &came.packet.body {
             _ if self.port.authenticator().precedence(came.from) < Precedence::Greeted => {
-                ROOM_FOR_FOLLOWERS
+                ROOM_FOR_FOLLOWERS_AND_OLD_SLOTS
             }
             Body::Shred(Route::Evidence, _) => ROOM_FOR_EVIDENCE,
+            Body::Shred(route, shred)
+                if !route.is_repair() && is_over(shred.signed_header().slot) =>
+            {
+                ROOM_FOR_FOLLOWERS_AND_OLD_SLOTS
+            }
             _ => ROOM_FOR_PACKETS,
         };
-        self.packets + self.unheard.packets.load(Relaxed) < room
+        self.waiting_packets() < room
     }
 }
 
@@ -143,6 +155,10 @@ impl Core for End {
         self.reports.push(report);
     }
 
+    fn is_pressed(&self) -> bool {
+        self.waiting_packets() >= ROOM_FOR_RECORDINGS
+    }
+
     fn is_inline(&self) -> bool {
         false
     }
@@ -156,10 +172,12 @@ impl Core for End {
     }
 }
 
-/// After each batch of inputs, call [`tick`](Self::tick), and then [`flush`](Self::flush).
+/// After each batch of inputs, call [`send`](Self::send), [`tick`](Self::tick) and [`flush`](Self::flush).
 pub struct Remote {
     shard: Shard,
     end: End,
+    /// How often it reports progress.
+    pub progress_period: Duration,
     progress_at: Time,
     sweep_at: Time,
 }
@@ -170,12 +188,22 @@ impl Remote {
         let (port, env) = (ShardPort::new(link, sends_itself), link.env.clone());
         let (progress_at, sweep_at) = (env.now, env.now + SWEEP_PERIOD);
         let end = End { env, port, reports: Vec::new(), packets: 0, unheard: Arc::default() };
-        Self { shard, end, progress_at, sweep_at }
+        Self { shard, end, progress_period: PROGRESS_PERIOD, progress_at, sweep_at }
     }
 
-    /// The `Env` by whose cluster and time the members' addresses are to be found.
-    pub fn addressed_by(&self) -> &Env {
-        self.end.port.env()
+    /// The cluster and the time by which the members' addresses are to be found.
+    pub fn addressed_by(&self) -> (&Cluster, Time) {
+        (&self.end.port.env().cluster, self.end.port.env().now)
+    }
+
+    /// The length of the node's [beat](kestrel_link::beat).
+    pub fn beat(&self) -> Duration {
+        self.end.env.beat
+    }
+
+    /// When it next has shreds to send. Only this should end a rest.
+    pub fn send_at(&self) -> Time {
+        self.shard.send_at()
     }
 
     /// Whether it should be given no datagrams for now.
@@ -210,7 +238,18 @@ impl Remote {
         self.shard.run(&mut self.end, |turn| turn.receive_datagrams(datagrams));
     }
 
-    /// When [`tick`](Self::tick) is next needed.
+    /// Sends on some of the shreds that are due.
+    pub fn send(&mut self, now: Time) {
+        self.advance_to(now);
+        let Self { shard, end, .. } = self;
+        if end.env.now >= shard.send_at() {
+            end.env.lateness = (end.env.now - shard.send_at()).min(MOST_LATENESS);
+            shard.run(end, |turn| turn.send());
+            end.env.lateness = Duration::ZERO;
+        }
+    }
+
+    /// When [`send`](Self::send) or [`tick`](Self::tick) is next needed.
     pub fn wake_at(&self) -> Time {
         let progress_at = if self.end.port.tally().is_some() || self.shard.has_progress() {
             self.progress_at
@@ -220,16 +259,11 @@ impl Remote {
         self.shard.send_at().min(self.shard.ask_at()).min(self.sweep_at).min(progress_at)
     }
 
-    /// Does whatever has become due, and returns what there is to tell the core.
+    /// Does whatever else has become due, and returns what there is to tell the core.
     pub fn tick(&mut self, now: Time) -> Option<Reports> {
         self.advance_to(now);
         let Self { shard, end, .. } = self;
         let now = end.env.now;
-        if now >= shard.send_at() {
-            end.env.lateness = (now - shard.send_at()).min(MOST_LATENESS);
-            shard.run(end, |turn| turn.send());
-            end.env.lateness = Duration::ZERO;
-        }
         if now >= shard.ask_at() {
             shard.run(end, |turn| turn.ask_for_maps());
         }
@@ -240,7 +274,7 @@ impl Remote {
         let is_due =
             now >= self.progress_at && (shard.has_progress() || end.port.tally().is_some());
         if is_due {
-            self.progress_at = now + PROGRESS_PERIOD;
+            self.progress_at = now + self.progress_period;
             shard.run(end, |turn| turn.flush());
         }
         let has_errands = end.port.tally().is_some_and(|it| it.errands() > 0);

@@ -40,6 +40,11 @@ pub trait Core {
     /// Whether it hears each report at once. It is then told of all progress in each turn, and before each packet.
     fn is_inline(&self) -> bool;
 
+    /// Whether so many packets wait for it that what may be a recording should not add to them.
+    fn is_pressed(&self) -> bool {
+        false
+    }
+
     fn poll_order(&mut self) -> Option<Order>;
 
     /// Counts one costly step, and says whether that may be handed out as a [`Report::Job`].

@@ -29,7 +29,7 @@ impl Portion {
 }
 
 /// The class of the set that has a use for `body`; `None` if only the core has.
-fn class_of(cluster: &Cluster, body: &Body) -> Option<Class> {
+pub fn class_of(cluster: &Cluster, body: &Body) -> Option<Class> {
     let (slot, number) = match body {
         Body::Message(_) | Body::Shred(Route::Evidence, _) => return None,
         Body::Shred(_, shred) => (shred.signed_header().slot, shred.signed_header().number),

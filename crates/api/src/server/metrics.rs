@@ -220,6 +220,7 @@ fn gauges(status: &Status, stats: &Stats) -> Vec<(&'static str, &'static str, f6
             "Threads started to help with sending.",
             stats.network.send_threads as f64,
         ),
+        ("shards", "Shards that handle the node's shreds.", stats.shards as f64),
         (
             "worker_threads",
             "Threads that are checking and rebuilding sets.",

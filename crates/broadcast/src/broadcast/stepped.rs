@@ -16,7 +16,8 @@ use crate::broadcast::Broadcast;
 pub struct Stepping {
     /// How many there are.
     pub width: Width,
-    /// How long each order and each report is under way. Datagrams overtake the orders.
+    /// How long each order and each report is under way. Datagrams overtake the orders. With no delay, each input has had
+    /// all its effects when its call returns.
     pub delay: Duration,
     /// The share of the datagrams with shreds that reach a shard at random.
     pub astray: f64,
@@ -47,6 +48,7 @@ impl Stepped {
     }
 
     fn tick(&mut self, now: Time, nth: usize) {
+        self.shards[nth].send(now);
         self.reports.extend(self.shards[nth].tick(now).map(|it| (now + self.how.delay, it)));
     }
 
@@ -71,7 +73,10 @@ impl Stepped {
 impl Broadcast {
     /// Gives all sets to shards that this broadcast runs by itself. Call it before the first datagram.
     pub fn split_in_place(&mut self, link: &mut Link, how: Stepping) {
-        let (shards, rng) = (self.split(link, how.width, false), link.out.rng.fork());
+        let (mut shards, rng) = (self.split(link, how.width, false), link.out.rng.fork());
+        if how.delay.is_zero() {
+            shards.iter_mut().for_each(|it| it.progress_period = Duration::ZERO);
+        }
         let (deliveries, reports) = Default::default();
         self.stepped = Some(Stepped { how, shards, rng, deliveries, reports }.into());
     }
@@ -88,13 +93,18 @@ impl Broadcast {
     pub(super) fn step_shards(&mut self, link: &mut Link) {
         let Some(mut stepped) = self.stepped.take() else { return };
         let now = link.env.now;
-        stepped.run_due(now);
-        while let Some((_, reports)) = stepped.reports.pop_front_if(|it| it.0 <= now) {
-            self.hear(link, reports);
+        loop {
+            stepped.run_due(now);
+            while let Some((_, reports)) = stepped.reports.pop_front_if(|it| it.0 <= now) {
+                self.hear(link, reports);
+            }
+            self.take_deliveries(link, |nth, all| {
+                all.into_iter().for_each(|delivery| stepped.send(now, nth, delivery));
+            });
+            if stepped.wake_at() > now {
+                break;
+            }
         }
-        self.take_deliveries(link, |nth, all| {
-            all.into_iter().for_each(|delivery| stepped.send(now, nth, delivery));
-        });
         self.stepped = Some(stepped);
     }
 }

@@ -90,6 +90,6 @@ fn a_full_queue_drops_and_counts_packets_and_leaves_room_for_evidence() {
         scene.net.inject(3, VICTIM.get(), Body::Shred(Route::Evidence, version.shred(0).into()));
     }
     scene.net.run(20);
-    assert_eq!(scene.count(Counter::PacketQueueFull), 5000 - 4096);
+    assert_eq!(scene.count(Counter::PacketQueueFull), 5000 - 2048);
     assert!(scene.blames_the_leader());
 }

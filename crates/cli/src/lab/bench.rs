@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use clap::value_parser;
-use kestrel_protocol::{MAX_BLOCK_BYTES, MIN_SLOT_MS, Settings};
+use kestrel_protocol::{MAX_BLOCK_BYTES, MIN_SLOT_MS, Settings, Width};
 use kestrel_scenario::scenario::Size;
 use kestrel_shred::Lanes;
 use kestrel_testnet::bench::{self, Bench, Load, Options, Stake};
@@ -44,6 +44,9 @@ pub struct Args {
     /// Give the node this many cores to itself [default: it shares all with the benchmark]
     #[arg(long, value_name = "N")]
     cores: Option<NonZeroUsize>,
+    /// Give it this many shards: 1, 2, 4, 8 or 16 [default: as many as it would take]
+    #[arg(long, value_name = "N", value_parser = parse_width)]
+    shards: Option<Width>,
     /// The number of validators
     #[arg(long, default_value_t = 2000, value_parser = value_parser!(u16).range(2..=20_000))]
     nodes: u16,
@@ -112,6 +115,10 @@ impl Args {
     }
 }
 
+fn parse_width(text: &str) -> Result<Width, &'static str> {
+    text.parse().ok().and_then(Width::new).ok_or("expected 1, 2, 4, 8 or 16")
+}
+
 fn parse_loss(text: &str) -> Result<f64, &'static str> {
     let loss = text.parse().ok().filter(|loss| (0.0..=0.5).contains(loss));
     loss.ok_or("expected a share from 0 to 0.5, as in 0.01 for 1%")
@@ -125,6 +132,7 @@ pub fn run(args: Args) -> Outcome {
         dir: std::path::absolute(args.dir)?,
         validators: args.nodes.into(),
         cores: args.cores.map(usize::from),
+        shards: args.shards,
         load,
         slots: if args.rate.is_some() { load.slots_in(rate_time) } else { args.slots },
         warm_up: Duration::from_secs(args.warm_up.into()),

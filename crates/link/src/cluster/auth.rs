@@ -15,6 +15,7 @@ use crate::cluster::guests::{Guests, Precedence};
 pub use crate::cluster::path_keys::PathKeys;
 use crate::cluster::path_keys::{Sealer, mac, shred_tag};
 use crate::time::Time;
+use crate::wire::class::Class;
 use crate::wire::datagram::{Datagram, Enveloped, Frame};
 use crate::wire::greeting::{Greeting, GreetingStep};
 use crate::wire::moves::Move;
@@ -147,6 +148,11 @@ impl Authenticator {
     /// If `to` is neither a member nor a guest.
     pub fn seal(&self, to: ValidatorIndex, body: Body) -> Datagram {
         self.sealer(to).seal(body)
+    }
+
+    /// The same in a datagram of this `class`.
+    pub fn seal_as(&self, class: Class, to: ValidatorIndex, body: Body) -> Datagram {
+        self.sealer(to).seal_as(class, body)
     }
 
     /// The key that this node shares with a validator.

@@ -33,6 +33,10 @@ impl Sealer {
     /// The datagram that carries `body` alone, and has no number.
     pub(crate) fn seal(&self, body: Body) -> Datagram {
         let class = if matches!(body, Body::Message(_)) { Class::MESSAGES } else { Class::FIRST };
+        self.seal_as(class, body)
+    }
+
+    pub(crate) fn seal_as(&self, class: Class, body: Body) -> Datagram {
         let head = Head { class, sender: self.sender, from: 0, to: 0, number: 0, time: 0, tag: 0 };
         self.seal_head(Datagram {
             head,

@@ -34,7 +34,7 @@ pub struct Packer {
     firsts: Vec<(Kind, usize)>,
     lasts: FxHashMap<Kind, usize>,
     layout: Layout,
-    trains: Vec<(Kind, [u32; 3], Range<usize>)>,
+    trains: Vec<(Kind, bool, [u32; 3], Range<usize>)>,
 }
 
 impl Packer {
@@ -76,14 +76,9 @@ impl Packer {
         let (own_width, room) = (self.lines.own().width, Vec::with_capacity(self.parcels.len()));
         let mut load = Load::of(std::mem::replace(&mut self.parcels, room));
         for (kind @ (to, rank, batching), first) in self.firsts.drain(..) {
-            let width = match to.is_guest() {
-                true => Width::ONE,
-                false => self
-                    .lines
-                    .read(to, |it| it.introduction.width)
-                    .unwrap_or_default()
-                    .max(own_width),
-            };
+            let theirs = (!to.is_guest())
+                .then(|| self.lines.read(to, |it| it.introduction.width).unwrap_or_default());
+            let width = theirs.map_or(Width::ONE, |it| it.max(own_width));
             let path = Path { size: load.parcels[first].size, width, batching };
             let parcels = std::iter::successors(Some(first), |&place| self.next[place]);
             let mut start = self.layout.lay_out(cluster, &mut load, path, parcels);
@@ -105,15 +100,15 @@ impl Packer {
                 });
             }
             while let len @ 1.. = path.train_len(&load.datagrams[start..]) {
-                self.trains.push((kind, stamp, start..start + len));
+                self.trains.push((kind, theirs > Some(Width::ONE), stamp, start..start + len));
                 start += len;
             }
         }
         self.next.clear();
         self.lasts.clear();
         let load = Arc::new(load);
-        for ((to, rank, batching), stamp, datagrams) in self.trains.drain(..) {
-            send(Train { to, rank, batching, stamp, load: load.clone(), datagrams });
+        for ((to, rank, batching), is_steered, stamp, datagrams) in self.trains.drain(..) {
+            send(Train { to, rank, batching, is_steered, stamp, load: load.clone(), datagrams });
         }
     }
 }

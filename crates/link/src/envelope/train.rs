@@ -31,6 +31,8 @@ pub struct Train {
     pub to: ValidatorIndex,
     pub rank: Rank,
     pub batching: Batching,
+    /// Whether its receiver has several shards.
+    pub(super) is_steered: bool,
     /// The `from`, `to` and `time` of their heads.
     pub(super) stamp: [u32; 3],
     pub(super) load: Arc<Load>,
@@ -58,6 +60,12 @@ impl Train {
     /// The class of its first datagram. Others differ only if both ends have one shard.
     pub fn class(&self) -> Class {
         self.laid().first().map_or(Class::MESSAGES, |it| it.class)
+    }
+
+    /// The class from whose port it should leave (W2). A receiver with one shard gets everything from the listed port, which is
+    /// that of the first class.
+    pub fn source(&self) -> Class {
+        if self.is_steered && self.class() != Class::MESSAGES { self.class() } else { Class::FIRST }
     }
 
     /// The length of its first datagram.

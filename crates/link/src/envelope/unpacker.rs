@@ -25,6 +25,11 @@ pub struct Arrival {
 }
 
 impl Arrival {
+    /// Whether it is certain not to be a recording.
+    pub fn is_new(&self) -> bool {
+        self.standing == Standing::Paired
+    }
+
     /// Whether it has come before, or is too old to tell, or is of a process that has been replaced (W4).
     pub fn is_repeat(&self) -> bool {
         matches!(self.standing, Standing::Repeat | Standing::RepeatInDoubt)

@@ -21,6 +21,10 @@ use crate::peers::RENEWAL_LEAD;
 use crate::rate_limiter::Rate;
 use crate::time::Time;
 
+/// The link counts as busy while this many packets wait to be flushed. They take about a millisecond to send, after which
+/// their thread should look at its socket again.
+const MOST_PACKED: usize = 1024;
+
 /// What the link knew at one moment.
 #[derive(Clone)]
 pub struct LinkView {
@@ -124,6 +128,8 @@ pub struct ShardPort {
     /// The peers of which the link has been left a run under this view, since it watches their paths.
     shown: FxHashSet<ValidatorIndex>,
     packer: Packer,
+    /// How many packets that has.
+    packed: usize,
     unpacker: Unpacker,
     tally: Option<Box<Tally>>,
 }
@@ -133,7 +139,16 @@ impl ShardPort {
         let (view, rng) = (LinkView::of(link), link.out.rng.fork());
         let lines = &link.out.lines;
         let (packer, unpacker) = (Packer::new(lines.clone()), Unpacker::new(lines.clone()));
-        Self { view, rng, sends_itself, shown: FxHashSet::default(), packer, unpacker, tally: None }
+        Self {
+            view,
+            rng,
+            sends_itself,
+            shown: FxHashSet::default(),
+            packer,
+            packed: 0,
+            unpacker,
+            tally: None,
+        }
     }
 
     /// Goes by `view` from now on, and returns its `Env`.
@@ -150,6 +165,7 @@ impl ShardPort {
 
     /// Gives `send` the datagrams for all its runs.
     pub fn flush(&mut self, env: &Env, send: impl FnMut(Train)) {
+        self.packed = 0;
         self.packer.flush(&env.cluster, env.now, |_| None, send);
     }
 
@@ -202,6 +218,9 @@ impl Port for ShardPort {
     }
 
     fn link_busy_until(&mut self, env: &Env, priority: Priority) -> Option<Time> {
+        if self.packed >= MOST_PACKED {
+            return Some(env.now);
+        }
         let must_yield = |&until: &Time| priority == Priority::Spare && env.now < until;
         let yields_until = self.view.nothing_spare_until.filter(must_yield);
         yields_until.or_else(|| self.view.pacer.busy_until(env, priority))
@@ -215,6 +234,7 @@ impl Port for ShardPort {
         let (len, sent) = (run.wire_len_on(size), &mut self.sums().sent);
         *sent = (sent.0 + run.len(), sent.1 + len);
         self.view.pacer.charge(env, len + run.len() * IP_UDP_BYTES);
+        self.packed += run.len();
         self.packer.push(Parcel::of_run(&self.view.auth, to, run, is_bulk, size));
     }
 

@@ -22,11 +22,13 @@ use crate::net::readers::Readers;
 use crate::net::resolver::Resolver;
 use crate::quic::Lender;
 use crate::serving::Serving;
+use crate::shards::Shards;
 use crate::stats::{NetworkStats, Stats};
 use crate::workers::WorkerPool;
 
 /// What the packet thread owns of the machine that it runs on.
 pub(crate) struct Machine {
+    pub(crate) shards: Shards,
     pub(crate) listener: Listener,
     pub(crate) clock: Clock,
     pub(crate) hook: Option<Box<dyn Hook>>,
@@ -175,11 +177,11 @@ impl Host for Machine {
     }
 
     fn add_stats(&self, stats: &mut Stats) {
-        let junk = self.readers.dropped();
+        let (junk, of_shards) = (self.readers.dropped(), self.shards.received());
         junk.outcomes.iter().for_each(|(outcome, n)| stats.protocol.add(outcome, n as usize));
         stats.network = NetworkStats {
-            packets_received: stats.network.packets_received + junk.packets,
-            bytes_received: stats.network.bytes_received + junk.bytes,
+            packets_received: stats.network.packets_received + junk.packets + of_shards.0,
+            bytes_received: stats.network.bytes_received + junk.bytes + of_shards.1,
             socket_drops: self.listener.socket.overflows(),
             socket_discards: self.listener.socket.discards(),
             receive_buffer_bytes: self.listener.socket.receive_buffer_bytes(),
@@ -192,6 +194,7 @@ impl Host for Machine {
             stats.disk.queued_writes = disk.queued_writes();
             stats.history = disk.history();
         }
+        stats.shards = self.shards.count();
         stats.worker_threads = self.workers.threads();
         stats.clock_steps = self.clock.steps();
     }

@@ -11,7 +11,8 @@ use kestrel_protocol::{Beat, beat};
 
 use super::core::Core;
 use super::machine::Machine;
-use crate::client::mailbox::{Mailbox, WakeFor};
+use crate::client::mailbox::Mailbox;
+use crate::waker::WakeFor;
 
 /// In the long run, urgent timers wake the thread no more often than this.
 const TIMER_GRAIN: Duration = Duration::from_millis(1);
@@ -130,6 +131,7 @@ impl Core<Machine> {
                 hook.tick(&mut wire);
             }
             self.send_packed();
+            self.host.shards.deliver(&mut self.protocol);
             self.host.outbox.flush(hook_delay);
         }
         mailbox.wait(wake_for, length.saturating_sub(began.elapsed()));

@@ -7,6 +7,7 @@ use std::os::fd::AsRawFd;
 use std::{io, mem, ptr};
 
 use arrayvec::ArrayVec;
+use kestrel_protocol::{WIRE_VERSION, Width};
 use libc::{c_int, iovec, mmsghdr, sockaddr_in6};
 use socket2::{Domain, SockAddr, SockRef, Type};
 
@@ -130,7 +131,7 @@ pub fn report_destinations(socket: &UdpSocket) -> io::Result<()> {
     is_set.then_some(()).ok_or_else(io::Error::last_os_error)
 }
 
-/// Opens another socket at the address of `receiver`, for sending. [`claim_arrivals`] must have succeeded.
+/// Opens another socket at the address of `receiver`. Unless [`claim_arrivals`] or [`steer`] succeeds, it takes some arrivals.
 ///
 /// A node binds its first socket without `SO_REUSEPORT`, so a second node is still refused the port.
 pub fn open_twin(receiver: &UdpSocket) -> io::Result<UdpSocket> {
@@ -142,9 +143,10 @@ pub fn open_twin(receiver: &UdpSocket) -> io::Result<UdpSocket> {
     // The kernel doubles the size that it is given.
     twin.set_send_buffer_size(first.send_buffer_size()? / 2)?;
     twin.set_reuse_port(true)?;
+    let is_steered = first.reuse_port()?;
     first.set_reuse_port(true)?;
     let bound = twin.bind(&address.into());
-    first.set_reuse_port(false).and(bound)?;
+    first.set_reuse_port(is_steered).and(bound)?;
     // The kernel may look at any socket of the port to decide whether it joins arriving datagrams.
     let twin = UdpSocket::from(twin);
     enable_gro(&twin);
@@ -155,9 +157,40 @@ pub fn open_twin(receiver: &UdpSocket) -> io::Result<UdpSocket> {
 pub fn claim_arrivals(receiver: &UdpSocket) -> io::Result<()> {
     // The program belongs to the port's group of sockets, which exists only once there has been a second one.
     let _twin = open_twin(receiver)?;
-    let code = (libc::BPF_RET | libc::BPF_K) as u16;
-    let mut choose_first = libc::sock_filter { code, jt: 0, jf: 0, k: 0 };
-    let program = libc::sock_fprog { len: 1, filter: &mut choose_first };
+    attach(receiver, &mut [step(libc::BPF_RET | libc::BPF_K, 0, 0)])
+}
+
+/// Opens `width` sockets at the address of `receiver`, which has had no twin yet. The kernel gives each the datagrams of its
+/// classes, and `receiver` all others.
+pub fn steer(receiver: &UdpSocket, width: Width) -> io::Result<Vec<UdpSocket>> {
+    use libc::{
+        BPF_A, BPF_ABS, BPF_ADD, BPF_ALU, BPF_AND, BPF_B, BPF_JEQ, BPF_JMP, BPF_LD, BPF_RET,
+    };
+    let shards = (0..width.get()).map(|_| open_twin(receiver)).collect::<io::Result<_>>()?;
+    // The program sees the datagram from its first byte, and returns a socket's place in the order of binding.
+    let mut program = [
+        step(BPF_LD | BPF_B | BPF_ABS, 0, 0),
+        step(BPF_JMP | BPF_JEQ, WIRE_VERSION.into(), 6),
+        step(BPF_LD | BPF_B | BPF_ABS, 1, 0),
+        step(BPF_JMP | libc::BPF_JGE, Width::MAX.get() as u32, 1),
+        step(BPF_RET, 0, 0),
+        step(BPF_ALU | BPF_AND, width.get() as u32 - 1, 0),
+        step(BPF_ALU | BPF_ADD, 1, 0),
+        step(BPF_RET | BPF_A, 0, 0),
+        step(BPF_RET, 0, 0),
+    ];
+    attach(receiver, &mut program)?;
+    // The kernel runs the program only if the first socket that it finds has this option.
+    SockRef::from(receiver).set_reuse_port(true).map(|()| shards)
+}
+
+/// An instruction of classic BPF. A comparison that fails skips so many others.
+fn step(code: u32, operand: u32, skipped: u8) -> libc::sock_filter {
+    libc::sock_filter { code: code as u16, jt: 0, jf: skipped, k: operand }
+}
+
+fn attach(receiver: &UdpSocket, steps: &mut [libc::sock_filter]) -> io::Result<()> {
+    let program = libc::sock_fprog { len: steps.len() as u16, filter: steps.as_mut_ptr() };
     let is_set = set_option(receiver, libc::SOL_SOCKET, libc::SO_ATTACH_REUSEPORT_CBPF, program);
     is_set.then_some(()).ok_or_else(io::Error::last_os_error)
 }

@@ -8,7 +8,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use kestrel_protocol::{Cluster, Link, Time};
+use kestrel_protocol::{Cluster, Link, Time, Width};
 use kestrel_shred::PublicKey;
 use tokio::sync::watch;
 
@@ -27,13 +27,15 @@ const RETRY_PERIOD: Duration = Duration::from_millis(500);
 pub(crate) struct SocketOptions {
     pub(crate) buffer_bytes: usize,
     pub(crate) offloads: bool,
+    /// How many shards read it.
+    pub(crate) width: Width,
     /// Whether the address comes from the epochs, and not from the operator.
     pub(crate) follows_epochs: bool,
 }
 
 impl SocketOptions {
     fn bind(self, address: SocketAddr) -> io::Result<Socket> {
-        Socket::bind(address, self.buffer_bytes, self.offloads)
+        Socket::bind_for_shards(address, self.buffer_bytes, self.offloads, self.width)
     }
 }
 

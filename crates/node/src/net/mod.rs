@@ -26,6 +26,7 @@ pub(crate) mod resolver;
 mod sending;
 pub(crate) mod socket;
 
+pub use crate::shards::usual_width;
 pub use interface::{interface_size, route_mtu};
 pub(crate) use message::Ends;
 pub use message::{BATCH, GsoBatch};

@@ -45,6 +45,10 @@ pub fn claim_arrivals(_: &UdpSocket) -> io::Result<()> {
     Err(io::ErrorKind::Unsupported.into())
 }
 
+pub fn steer(_: &UdpSocket, _: kestrel_protocol::Width) -> io::Result<Vec<UdpSocket>> {
+    Err(io::ErrorKind::Unsupported.into())
+}
+
 pub fn queued_bytes(_: &UdpSocket) -> usize {
     0
 }

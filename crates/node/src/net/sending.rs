@@ -5,7 +5,7 @@
 //!
 //! A full socket is therefore given up at once, and a *twin* on the same port takes over. The waiting datagrams
 //! stay in the kernel's queues, each of which has a limit of its own. Senders are made to wait only if the twin
-//! shows that the link itself is full. Only the first socket ever receives, and it stays open.
+//! shows that the link itself is full. No twin ever receives, and the first socket stays open.
 //! See journal/dead-neighbours.md.
 
 use std::collections::VecDeque;
@@ -49,8 +49,7 @@ struct Retired {
 
 impl Sending {
     /// Sends from `receiver`, which has just been bound, until that is full.
-    pub(super) fn new(receiver: Arc<UdpSocket>) -> Self {
-        let may_have_twins = os::claim_arrivals(&receiver).is_ok();
+    pub(super) fn new(receiver: Arc<UdpSocket>, may_have_twins: bool) -> Self {
         let state =
             State { current: receiver.clone(), load: Load::default(), retired: Retired::default() };
         Self { receiver, may_have_twins, state: Mutex::new(state) }
@@ -134,7 +133,8 @@ mod tests {
         let receiver = UdpSocket::bind("127.0.0.1:0").unwrap();
         // The limit is there only so that a lost datagram fails the test.
         receiver.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
-        Sending::new(Arc::new(receiver))
+        os::claim_arrivals(&receiver).unwrap();
+        Sending::new(Arc::new(receiver), true)
     }
 
     fn replace(sending: &Sending) -> Arc<UdpSocket> {

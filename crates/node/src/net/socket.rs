@@ -4,16 +4,16 @@ use std::io;
 use std::net::{SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 
-use kestrel_protocol::{Batching, Unresolved};
+use kestrel_protocol::{Batching, Class, Unresolved, Width};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use socket2::{Domain, SockRef, Type};
 
 use crate::net::message::{BATCH, Ends, GsoBatch, RecvMeta};
 use crate::net::os;
-use crate::net::overflows::Overflows;
+use crate::net::overflows::{Buffer, Overflows};
 use crate::net::sending::Sending;
 
 /// The size of one receive buffer. GRO can fill 64 KiB. The extra bytes keep the buffers from all
@@ -24,11 +24,14 @@ const RECV_BUFFER_BYTES: usize = (64 << 10) + 1472;
 pub struct Inbox {
     buffers: Vec<u8>,
     metas: Vec<RecvMeta>,
+    /// The share of the socket's room that the latest [`Socket::receive`] found taken; 0 on systems that do not say.
+    pub(crate) share_found: f64,
 }
 
 impl Default for Inbox {
     fn default() -> Self {
-        Self { buffers: vec![0; BATCH * RECV_BUFFER_BYTES], metas: Vec::with_capacity(BATCH) }
+        let buffers = vec![0; BATCH * RECV_BUFFER_BYTES];
+        Self { buffers, metas: Vec::with_capacity(BATCH), share_found: 0.0 }
     }
 }
 
@@ -67,6 +70,20 @@ pub struct Socket {
     spoils_batches: AtomicBool,
     gro: bool,
     overflows: Mutex<Overflows>,
+    buffer_bytes: usize,
+    /// On the same port, by shard. They only receive.
+    shards: Vec<Arc<Self>>,
+    /// On ports of their own, by class. They only send, and each is opened when it is first needed.
+    sources: [OnceLock<Option<Box<Self>>>; Width::MAX.get()],
+}
+
+const UNSTEERED: &str = "the system cannot steer datagrams to the node's shards, so one thread reads them all, which is slower";
+
+/// Linux caps a size that is too large, but other systems refuse it, so smaller ones are tried.
+fn size_buffers(socket: &socket2::Socket, bytes: usize) {
+    let sizes = || (0..8).map(|halvings| bytes.min(1 << 30) >> halvings);
+    sizes().find(|&size| socket.set_recv_buffer_size(size).is_ok());
+    sizes().find(|&size| socket.set_send_buffer_size(size).is_ok());
 }
 
 impl Socket {
@@ -74,33 +91,82 @@ impl Socket {
     /// also handles IPv4. If `offloads` is set, the socket uses GSO and GRO where the kernel has
     /// them.
     pub fn bind(address: SocketAddr, buffer_bytes: usize, offloads: bool) -> io::Result<Self> {
+        Self::bind_for_shards(address, buffer_bytes, offloads, Width::ONE)
+    }
+
+    /// The same, with a further socket for each of several shards if the kernel can steer datagrams to those.
+    pub(crate) fn bind_for_shards(
+        address: SocketAddr,
+        buffer_bytes: usize,
+        offloads: bool,
+        width: Width,
+    ) -> io::Result<Self> {
         let socket = socket2::Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
         socket.set_nonblocking(true)?;
         if address.is_ipv6() {
             socket.set_only_v6(false)?;
         }
-        // Linux caps a size that is too large, but other systems refuse it, so smaller ones are
-        // tried.
-        let sizes = || (0..8).map(|halvings| buffer_bytes.min(1 << 30) >> halvings);
-        sizes().find(|&size| socket.set_recv_buffer_size(size).is_ok());
-        sizes().find(|&size| socket.set_send_buffer_size(size).is_ok());
+        size_buffers(&socket, buffer_bytes);
         socket.bind(&address.into())?;
-        let udp = Arc::new(UdpSocket::from(socket));
+        let udp = UdpSocket::from(socket);
+        let steered = (width > Width::ONE).then(|| os::steer(&udp, width));
+        let shards = steered.into_iter().flat_map(|it| {
+            it.inspect_err(|error| tracing::warn!(%error, "{UNSTEERED}")).unwrap_or_default()
+        });
+        let shards = shards.map(|udp| {
+            size_buffers(&SockRef::from(&udp), buffer_bytes);
+            Self::around(udp, buffer_bytes, offloads, false).map(Arc::new)
+        });
+        let shards = shards.collect::<io::Result<Vec<_>>>()?;
+        let may_have_twins = !shards.is_empty() || os::claim_arrivals(&udp).is_ok();
+        Ok(Self { shards, ..Self::around(udp, buffer_bytes, offloads, may_have_twins)? })
+    }
+
+    fn around(
+        udp: UdpSocket,
+        buffer_bytes: usize,
+        offloads: bool,
+        may_have_twins: bool,
+    ) -> io::Result<Self> {
+        let (address, udp) = (udp.local_addr()?, Arc::new(udp));
         if address.ip().is_unspecified() {
             os::report_destinations(&udp)?;
         }
-        let gso = AtomicBool::new(offloads && os::has_gso(&udp));
-        let gro = offloads && os::enable_gro(&udp);
-        let (sending, overflows) = (Sending::new(udp.clone()), Mutex::default());
         Ok(Self {
-            address: udp.local_addr()?,
-            sending,
-            udp,
-            gso,
+            address,
+            sending: Sending::new(udp.clone(), may_have_twins),
+            gso: AtomicBool::new(offloads && os::has_gso(&udp)),
             spoils_batches: false.into(),
-            gro,
-            overflows,
+            gro: offloads && os::enable_gro(&udp),
+            overflows: Mutex::default(),
+            buffer_bytes,
+            shards: Vec::new(),
+            sources: Default::default(),
+            udp,
         })
+    }
+
+    /// The socket that gets the datagrams of this shard, if there are several and the kernel steers.
+    pub(crate) fn of_shard(&self, nth: usize) -> Option<&Arc<Self>> {
+        self.shards.get(nth)
+    }
+
+    /// The socket from which to send `class` to a peer that has several shards (W2). Its GRO would otherwise join the
+    /// datagrams of several classes, and the kernel would steer them all by the first.
+    pub(super) fn source_of(&self, class: Class) -> &Self {
+        let open = || {
+            let mut address = self.address;
+            address.set_port(0);
+            let source = Self::bind(address, self.buffer_bytes, false).ok()?;
+            // Nothing is ever read from it.
+            SockRef::from(&source.udp).set_recv_buffer_size(0).ok().map(|()| source.into())
+        };
+        let source = self.sources.get(usize::from(class.get())).filter(|_| class != Class::FIRST);
+        source.and_then(|it| it.get_or_init(open).as_deref()).unwrap_or(self)
+    }
+
+    fn open_sources(&self) -> impl Iterator<Item = &Self> {
+        self.sources.iter().filter_map(|it| it.get()?.as_deref())
     }
 
     /// The address to which the socket is bound.
@@ -123,7 +189,8 @@ impl Socket {
     /// them. There may be none.
     pub fn receive(&self, inbox: &mut Inbox) {
         inbox.metas.clear();
-        drop(self.look_at_drops());
+        let Buffer { used_bytes, bytes, .. } = self.look_at_drops().1;
+        inbox.share_found = f64::from(used_bytes) / f64::from(bytes.max(1));
         let buffers = inbox.buffers.chunks_mut(RECV_BUFFER_BYTES);
         // An error only says that nothing is waiting, or that an earlier datagram bounced.
         let _ = os::receive(&self.udp, buffers, &mut inbox.metas);
@@ -145,7 +212,7 @@ impl Socket {
 
     /// The memory of the sent datagrams that have not yet left the machine.
     pub(crate) fn queued_bytes(&self) -> usize {
-        self.sending.queued_bytes()
+        self.sending.queued_bytes() + self.open_sources().map(Self::queued_bytes).sum::<usize>()
     }
 
     /// Waits until it is worth trying to send again: a millisecond, or less if the buffer has room sooner.
@@ -197,24 +264,78 @@ impl Socket {
     /// How many datagrams the kernel has dropped because the receive buffer was full. With GRO it is estimated from
     /// the batches that were received. It is 0 on systems that do not report drops.
     pub fn overflows(&self) -> u64 {
-        self.look_at_drops().datagrams()
+        let own = self.look_at_drops().0.datagrams();
+        own + self.shards.iter().map(|it| it.overflows()).sum::<u64>()
     }
 
     /// How many datagrams the kernel has dropped although there was room, as it does for a wrong checksum.
     pub fn discards(&self) -> u64 {
-        self.look_at_drops().discards
+        let own = self.look_at_drops().0.discards;
+        own + self.shards.iter().map(|it| it.discards()).sum::<u64>()
     }
 
     /// The kernel is asked under the lock, so that several readers see its count only rise.
-    fn look_at_drops(&self) -> MutexGuard<'_, Overflows> {
+    fn look_at_drops(&self) -> (MutexGuard<'_, Overflows>, Buffer) {
         let mut overflows = self.overflows.lock().expect("no holder panics");
-        overflows.look(os::receive_buffer(&self.udp));
-        overflows
+        let buffer = os::receive_buffer(&self.udp);
+        overflows.look(buffer);
+        (overflows, buffer)
     }
 }
 
 impl AsFd for Socket {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.udp.as_fd()
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use kestrel_protocol::WIRE_VERSION;
+
+    use super::*;
+
+    fn next_at(socket: &Socket) -> (SocketAddr, Vec<u8>) {
+        // The limit is there only so that a lost datagram fails the test.
+        socket.wait_for_datagram(Duration::from_secs(30));
+        let mut inbox = Inbox::default();
+        socket.receive(&mut inbox);
+        let (&from, bytes) = inbox.with_sources().next().expect("a datagram has come");
+        (from, bytes.into())
+    }
+
+    #[test]
+    fn each_class_reaches_its_shard_and_all_else_the_first_socket_whatever_twins_come_and_go() {
+        let peer = UdpSocket::bind("127.0.0.1:0").unwrap();
+        for ip in [crate::net::listener::every_interface(), [127, 0, 0, 1].into()] {
+            let width = Width::new(4).unwrap();
+            let socket = Socket::bind_for_shards((ip, 0).into(), 1 << 16, true, width).unwrap();
+            let to = SocketAddr::from(([127, 0, 0, 1], socket.address().port()));
+            let classes = (0..16).map(|it| (vec![WIRE_VERSION, it], Some(usize::from(it % 4))));
+            let others =
+                [&[WIRE_VERSION, 0x20][..], &[WIRE_VERSION, 16], &[0x47, 1], &[WIRE_VERSION]];
+            for (datagram, shard) in classes.chain(others.map(|it| (it.to_vec(), None))) {
+                let _twin = os::open_twin(&socket.udp).unwrap();
+                peer.send_to(&datagram, to).unwrap();
+                let taker = shard.map_or(&socket, |nth| socket.of_shard(nth).unwrap());
+                assert_eq!(next_at(taker).1, datagram);
+            }
+            let second = Socket::bind_for_shards(socket.address(), 1 << 16, true, width);
+            assert_eq!(second.unwrap_err().kind(), io::ErrorKind::AddrInUse);
+        }
+    }
+
+    #[test]
+    fn each_class_but_the_first_leaves_from_a_port_of_its_own() {
+        let [socket, peer] =
+            [(); 2].map(|()| Socket::bind(([127, 0, 0, 1], 0).into(), 1 << 16, true).unwrap());
+        let source = |class| {
+            let batch = GsoBatch { to: peer.address(), from: None, bytes: &[1], datagram_len: 1 };
+            socket.source_of(Class::new(class).unwrap()).send(&[batch]).unwrap();
+            next_at(&peer).0
+        };
+        assert_eq!([0, 0x20].map(source), [socket.address(); 2]);
+        let [one, two, again] = [1, 2, 1].map(source);
+        assert!(one == again && one != two && ![one, two].contains(&socket.address()));
     }
 }

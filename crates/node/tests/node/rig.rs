@@ -6,7 +6,7 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::{Duration, UNIX_EPOCH};
 
-use kestrel_node::protocol::{PublishError, Write};
+use kestrel_node::protocol::{PublishError, Width, Write};
 use kestrel_node::shred::{CodedSet, Shredder};
 use kestrel_node::store::Store;
 use kestrel_node::{
@@ -71,7 +71,9 @@ impl Rig {
         let cluster = Cluster::new(self.file.clone()).unwrap();
         let folder = self.folder.path().join(index.to_string());
         let is_new = !folder.exists();
-        let config = Config::new(cluster, self.keys[index].clone(), folder);
+        let mut config = Config::new(cluster, self.keys[index].clone(), folder);
+        config.shards =
+            std::env::var("NODE_SHARDS").ok().and_then(|it| Width::new(it.parse().ok()?));
         if is_new {
             Node::format(&config).unwrap();
         }

@@ -97,6 +97,13 @@ impl Turn<'_> {
             Some(it) if it.is_repeat() => out.count(Counter::RepeatedDatagrams),
             Some(_) => {}
         }
+        let may_be_recorded = |it: &Arrival| {
+            it.is_repeat() || (!it.is_new() && !it.from.is_guest() && datagram.is_repair())
+        };
+        if arrival.as_ref().is_some_and(may_be_recorded) && self.core.is_pressed() {
+            self.out().count(Counter::PacketQueueFull);
+            return None;
+        }
         arrival
     }
 

@@ -48,9 +48,10 @@ pub fn four_shards() -> Stepping {
     Stepping { width: Width::new(4).unwrap(), delay: ms(1), astray: 0.0 }
 }
 
-/// `NET_SHARDS` shows what every test makes of those.
+/// `NET_SHARDS` shows what every test makes of those, with that delay in ms. Many tests leave no time for any.
 pub fn usual_shards() -> Option<Stepping> {
-    std::env::var_os("NET_SHARDS").map(|_| four_shards())
+    let delay = ms(std::env::var("NET_SHARDS").ok()?.parse().expect("NET_SHARDS is a number"));
+    Some(Stepping { delay, ..four_shards() })
 }
 
 pub fn ms(millis: u64) -> Duration {

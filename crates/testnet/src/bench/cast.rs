@@ -5,8 +5,8 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use kestrel_protocol::{
-    Cluster, Grant, Message, Position, Report, Request, Settings, Validator, ValidatorFile,
-    ValidatorIndex,
+    Cluster, Grant, Message, Position, Report, Request, Settings, UNDECLARED_LINK_MBIT, Validator,
+    ValidatorFile, ValidatorIndex,
 };
 use kestrel_scenario::rng;
 use kestrel_scenario::scenario::Scenario;
@@ -19,6 +19,10 @@ pub(super) const CLUSTER: ClusterId = ClusterId(*b"kestrel bench; for tests only
 
 /// The validators of most stake take turns to lead, this many of them or one for each lane.
 pub(super) const LEADERS: usize = 16;
+
+/// Above 250 MB/s the validators declare links that carry five times the blocks, or they would hold back what they owe.
+/// The node's is five times faster still, since it relays a burst several times over and only its processor is to be measured.
+const LINK_MBIT_FOR_A_MB: f64 = 40.0;
 
 /// The validators, with mainnet's distribution of stake and of places. They are in descending order of
 /// stake, so a validator's rank is also its index.
@@ -63,6 +67,11 @@ impl Cast {
         let others = self.validators.iter().filter(|v| v.key != self.validators[node.get()].key);
         file.leaders = others.take(LEADERS.max(load.lanes.count())).map(|it| it.key).collect();
         file.protocol = settings.clone();
+        let link_mbit = (load.mb_per_second() * LINK_MBIT_FOR_A_MB) as u32;
+        if link_mbit > UNDECLARED_LINK_MBIT {
+            file.validators.iter_mut().for_each(|it| it.link_mbit = link_mbit);
+            file.validators[node.get()].link_mbit *= 5;
+        }
         (file.lanes, file.slot_ms, file.max_block_bytes) =
             (load.lanes, load.slot_ms, load.block_bytes);
         file

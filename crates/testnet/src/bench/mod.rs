@@ -41,7 +41,7 @@ use std::process::Command;
 use std::thread::{Builder, Scope, ScopedJoinHandle};
 use std::time::Duration;
 
-use kestrel_protocol::{Settings, ValidatorIndex};
+use kestrel_protocol::{Settings, ValidatorIndex, Width};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::Runtime;
@@ -78,6 +78,8 @@ pub struct Options {
     pub validators: usize,
     /// How many cores the node has to itself; `None` if it shares them all with the benchmark.
     pub cores: Option<usize>,
+    /// How many shards it has; `None` if it chooses.
+    pub shards: Option<Width>,
     /// The blocks. The search for the highest rate shortens their slots.
     pub load: Load,
     /// The number of slots in each trial but those of that search, at least 1.
@@ -200,8 +202,9 @@ impl<'a> Bench<'a> {
             Stake::Median => self.options.validators as u32 / 2,
             Stake::Most => 0,
         };
-        let Options { load, gro, .. } = *self.options;
-        Scene { node: ValidatorIndex(rank), load, gro, is_leading: false }
+        let Options { load, gro, shards, .. } = *self.options;
+        let cores = self.cores.of_node();
+        Scene { node: ValidatorIndex(rank), load, gro, is_leading: false, shards, cores }
     }
 
     fn stage(&self, scene: Scene) -> io::Result<Stage<'_>> {

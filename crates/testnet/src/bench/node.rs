@@ -26,6 +26,10 @@ pub(super) struct Cores {
 }
 
 impl Cores {
+    pub fn of_node(&self) -> usize {
+        self.node.count() as usize
+    }
+
     /// Sets the last `count` cores aside for the node. This thread, and those that it starts, keep to the others.
     pub fn set_aside(count: Option<usize>) -> io::Result<Self> {
         let all = sched_getaffinity(None)?;
@@ -105,6 +109,7 @@ impl Node {
             data_dir = "data"
             api.listen = ["unix:api"]
         };
+        settings.insert("shards".into(), (stage.width.get() as i64).into());
         if slots * stage.load.slot_bytes() > KEPT_BYTES {
             // The scrub would take the freed blocks for damage, and fetch them again.
             settings.insert("scrub_bytes_per_second".into(), 0.into());

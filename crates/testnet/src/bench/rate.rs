@@ -8,8 +8,8 @@ use serde::Serialize;
 use super::{Load, Trial};
 
 /// The rates that are tried, in MB/s.
-const RATES: [u32; 17] =
-    [20, 35, 50, 64, 80, 100, 125, 160, 200, 250, 320, 400, 500, 600, 800, 1000, 1300];
+const RATES: [u32; 19] =
+    [20, 35, 50, 64, 80, 100, 125, 160, 200, 250, 320, 400, 500, 600, 800, 1000, 1100, 1300, 1600];
 
 /// Trials of this length narrow the search, before one of the full length decides.
 const SHORT_TRIAL: Duration = Duration::from_secs(3);

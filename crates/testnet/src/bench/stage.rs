@@ -4,9 +4,10 @@ use std::io;
 use std::net::{SocketAddr, UdpSocket};
 use std::time::{Duration, UNIX_EPOCH};
 
+use kestrel_node::net::usual_width;
 use kestrel_protocol::{
-    Authenticator, Body, Cluster, Datagram, Message, RelayMapPart, Request, Settings, Time,
-    ValidatorFile, ValidatorIndex,
+    Authenticator, Body, Class, Cluster, Datagram, Message, RelayMapPart, Request, Settings, Time,
+    ValidatorFile, ValidatorIndex, Width, class_of,
 };
 use kestrel_shred::Slot;
 use rayon::prelude::*;
@@ -42,6 +43,10 @@ impl Link {
         self.authenticator.seal(ValidatorIndex(0), body)
     }
 
+    pub fn seal_as(&self, class: Class, body: Body) -> Datagram {
+        self.authenticator.seal_as(class, ValidatorIndex(0), body)
+    }
+
     pub fn is_from_node(&self, packet: &Datagram) -> bool {
         self.authenticator.open(&self.pair, Time(0), packet).is_some()
     }
@@ -56,6 +61,9 @@ pub(super) struct Scene {
     pub gro: bool,
     /// Whether the node leads lane 0 of every slot, and nobody else leads. Otherwise it never does.
     pub is_leading: bool,
+    /// The node's shards, unless it is to have as many as it would take with its cores.
+    pub shards: Option<Width>,
+    pub cores: usize,
 }
 
 /// The cluster and the node of one trial. The first slot starts shortly after this value is made.
@@ -64,6 +72,7 @@ pub(super) struct Stage<'a> {
     pub node: ValidatorIndex,
     pub load: Load,
     pub gro: bool,
+    pub width: Width,
     pub address: SocketAddr,
     pub file: ValidatorFile,
     pub cluster: Cluster,
@@ -77,7 +86,7 @@ pub(super) struct Stage<'a> {
 
 impl<'a> Stage<'a> {
     pub fn new(cast: &'a Cast, settings: &Settings, scene: Scene) -> io::Result<Self> {
-        let Scene { node, load, gro, is_leading } = scene;
+        let Scene { node, load, gro, is_leading, shards, cores } = scene;
         let peers = (0..cast.keys.len()).into_par_iter();
         let links = peers.map(|peer| Link::new(cast, node.get(), peer)).collect();
         let mut file = cast.file(node, settings, load);
@@ -93,7 +102,21 @@ impl<'a> Stage<'a> {
         }
         let cluster = Cluster::new(file.clone()).map_err(io::Error::other)?;
         let stripes = cluster.uses_stripes().then(|| Stripes::new(cast, &cluster, node));
-        Ok(Self { cast, node, load, gro, address, file, cluster, stripes, links, timetables })
+        let usual = || usual_width(&cluster, cluster.key(node), now(), cores);
+        let width = shards.unwrap_or_else(usual);
+        Ok(Self {
+            cast,
+            node,
+            load,
+            gro,
+            width,
+            address,
+            file,
+            cluster,
+            stripes,
+            links,
+            timetables,
+        })
     }
 
     /// What `peer` sends in answer to the node's message.
@@ -113,6 +136,11 @@ impl<'a> Stage<'a> {
         let is_answered =
             !self.timetables.is_empty() || arrives && self.cast.is_up(peer, self.node);
         is_answered.then(|| self.cast.round_trip(self.node, peer))
+    }
+
+    /// The class of the datagram in which a peer sends `body`, once it knows the node's width.
+    pub fn class_of(&self, body: &Body) -> Class {
+        class_of(&self.cluster, body).map_or(Class::MESSAGES, |it| it.modulo(self.width))
     }
 
     /// What the leader of `slot` does.

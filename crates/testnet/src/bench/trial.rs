@@ -52,6 +52,8 @@ pub(super) enum Kind {
 pub struct Trial {
     /// The blocks' megabytes a second.
     pub mb_s: f64,
+    /// How many shards the node had.
+    pub shards: usize,
     /// The length of each block.
     pub block_bytes: usize,
     /// For how long blocks were played.
@@ -167,6 +169,7 @@ impl Bench<'_> {
         let peers_lag_p99_ms = heard.lag.waits().p99;
         Ok(Trial {
             mb_s: stage.load.mb_per_second(),
+            shards: stage.width.get(),
             block_bytes: stage.load.block_bytes,
             seconds: seconds(blocks),
             blocks,

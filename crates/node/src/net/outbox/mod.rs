@@ -16,7 +16,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use kestrel_protocol::{Greeting, SendRank, ValidatorIndex};
+use kestrel_protocol::{Greeting, SendRank, Train, ValidatorIndex};
 use kestrel_shred::Slot;
 
 pub(crate) use self::pile::Datagrams;
@@ -82,6 +82,11 @@ impl Outbox {
         }
     }
 
+    /// Another for a shard's thread, which counts along with this one. Its one send thread starts only if the socket is full.
+    pub(crate) fn sibling(&self) -> Self {
+        Self { sender: self.sender.clone(), ..Self::new(self.sender.socket.clone(), 1) }
+    }
+
     /// Sends from another socket from now on. Bulk datagrams that are waiting for a send thread are lost.
     pub(crate) fn move_to(&mut self, socket: Arc<Socket>) {
         self.threads.finish(&self.sender);
@@ -100,6 +105,11 @@ impl Outbox {
             let ends = Ends { peer: guest.address, own: guest.asked_at };
             self.piles[rank].push(Destination::Address(ends), datagrams);
         }
+    }
+
+    pub(crate) fn push_for_member(&mut self, train: Train) {
+        self.piles[train.rank as usize]
+            .push(Destination::Member(train.to), Datagrams::Train(train));
     }
 
     pub(crate) fn push_greeting(&mut self, to: SocketAddr, greeting: Greeting) {

@@ -55,6 +55,8 @@ pub(super) struct Batch {
     pub(super) datagram_len: usize,
     pub(super) bytes: usize,
     pub(super) batching: Batching,
+    /// The class whose port it leaves from.
+    pub(super) source: Class,
     /// The ends of its list in [`Pile::entries`].
     first: usize,
     last: usize,
@@ -109,9 +111,9 @@ impl OpenPile {
     pub(super) fn push(&mut self, to: Destination, entry: Datagrams) {
         let Pile { batches, entries, .. } = &mut self.pile;
         let ((datagrams, datagram_len, bytes), place) = (entry.size(), entries.len());
-        let (batching, class) = match &entry {
-            Datagrams::Train(train) => (train.batching, train.class()),
-            Datagrams::Raw(_) => (Batching::IfSound, Class::MESSAGES),
+        let (batching, class, source) = match &entry {
+            Datagrams::Train(train) => (train.batching, train.class(), train.source()),
+            Datagrams::Raw(_) => (Batching::IfSound, Class::MESSAGES, Class::FIRST),
         };
         entries.push((entry, None));
         let latest =
@@ -134,6 +136,7 @@ impl OpenPile {
                 datagram_len,
                 bytes,
                 batching,
+                source,
                 first: place,
                 last: place,
             });

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use kestrel_node::net::GsoBatch;
 use kestrel_protocol::{
-    Body, Message, Nonce, Request, Route, ShredBitmap, Time, ValidatorIndex, WaveTrees,
+    Body, Class, Message, Nonce, Request, Route, ShredBitmap, Time, ValidatorIndex, WaveTrees,
 };
 use kestrel_scenario::rng;
 use kestrel_shred::{BlockId, CodedSet, SetId, Slot};
@@ -46,12 +46,13 @@ pub(super) struct Send {
     /// Where they are in the script's bytes.
     pub bytes: Range<usize>,
     pub datagram_len: usize,
+    class: Class,
 }
 
 impl Send {
     /// Sends of different blocks leave as one if they agree in this. A script is in its order.
-    pub fn run(&self) -> (Time, ValidatorIndex, usize) {
-        (self.due, self.from, self.datagram_len)
+    pub fn run(&self) -> (Time, ValidatorIndex, usize, Class) {
+        (self.due, self.from, self.datagram_len, self.class)
     }
 }
 
@@ -149,20 +150,22 @@ impl Script {
 
 /// Seals the cues, and joins those that leave their sender together. Also returns the send that has each cue.
 fn lay_out(stage: &Stage, cues: &[Cue], bytes: &mut Vec<u8>) -> (Vec<Send>, Vec<usize>) {
-    let key = |(number, cue): (usize, &Cue)| ((cue.due, cue.from, cue.body.wire_len()), number);
+    let key = |(number, cue): (usize, &Cue)| {
+        ((cue.due, cue.from, cue.body.wire_len(), stage.class_of(&cue.body)), number)
+    };
     let mut order = Vec::from_iter(cues.iter().enumerate().map(key));
     order.sort_unstable();
     bytes.clear();
-    bytes.reserve(order.iter().map(|((_, _, len), _)| len).sum());
+    bytes.reserve(order.iter().map(|((_, _, len, _), _)| len).sum());
     let (mut sends, mut send_of) = (Vec::new(), vec![0; cues.len()]);
     let longest_run = if stage.gro { GsoBatch::MAX_DATAGRAMS } else { 1 };
     for run in order.chunk_by(|a, b| a.0 == b.0).flat_map(|run| run.chunks(longest_run)) {
-        let ((due, from, datagram_len), start) = (run[0].0, bytes.len());
+        let ((due, from, datagram_len, class), start) = (run[0].0, bytes.len());
         for &(_, cue) in run {
-            stage.link(from).seal(cues[cue].body.clone()).write_to(bytes);
+            stage.link(from).seal_as(class, cues[cue].body.clone()).write_to(bytes);
             send_of[cue] = sends.len();
         }
-        sends.push(Send { due, from, bytes: start..bytes.len(), datagram_len });
+        sends.push(Send { due, from, bytes: start..bytes.len(), datagram_len, class });
     }
     (sends, send_of)
 }

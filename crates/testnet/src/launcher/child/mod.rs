@@ -69,6 +69,7 @@ pub fn run(folder: &Path, node: usize) -> Result<(), Failure> {
     let link_hook = LinkHook::new(&script, &cluster, node, clock.now(), tally.clone(), notes);
     let mut config = Config::new(cluster, script.test_key(node), layout.data(node));
     config.hook = Some(Box::new(link_hook));
+    config.shards = script.scenario.validators.shards.and_then(kestrel_protocol::Width::new);
     let size = script.scenario.network.datagram_bytes();
     config.max_datagram_bytes = size.unwrap_or(config.max_datagram_bytes);
     config.disk = Some(Arc::new(disk::scripted(&script, node, clock)));

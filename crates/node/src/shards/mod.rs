@@ -1,0 +1,151 @@
+//! The threads of a node that has several shards, and the packet thread's end of them.
+//!
+//! Each has a socket on the node's port, to which the kernel steers its classes. It reads, checks, relays, sends and rebuilds,
+//! and tells the packet thread of sets. A node with one shard has none of this.
+
+mod thread;
+mod width;
+
+use std::io;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+
+use crossbeam_channel::Sender;
+use kestrel_protocol::{Counter, Delivery, Time, Width};
+
+pub(crate) use self::thread::Setting;
+use self::thread::ShardThread;
+pub use self::width::usual_width;
+use crate::client::command::Command;
+use crate::joiner::Joiner;
+use crate::layers::Layers;
+use crate::net::outbox::Outbox;
+use crate::net::socket::Socket;
+use crate::waker::Waker;
+
+/// The most datagrams that have reached the packet thread and wait for one shard. Further ones are dropped and counted.
+const MOST_HANDED_DATAGRAMS: usize = 8192;
+
+enum Post {
+    Deliveries(Vec<Delivery>),
+    /// The node has moved to another port.
+    Socket(Arc<Socket>),
+    Stop,
+}
+
+/// What a thread shows the packet thread.
+struct Board {
+    waker: Waker,
+    handed_datagrams: AtomicUsize,
+    /// The datagrams that it has read from its own socket, and their length.
+    packets: AtomicU64,
+    bytes: AtomicU64,
+    /// Since when datagrams have waited in that socket; [`Time::NEVER`] if it keeps up.
+    unread_since: AtomicU64,
+}
+
+struct End {
+    posts: Sender<Post>,
+    board: Arc<Board>,
+}
+
+impl End {
+    fn post(&self, post: Post, is_urgent: bool) {
+        // A thread that has panicked has stopped the node.
+        _ = self.posts.send(post);
+        if is_urgent {
+            self.board.waker.wake();
+        }
+    }
+}
+
+/// Dropping this waits for the threads, so that the port is free afterwards.
+#[derive(Default)]
+pub(crate) struct Shards {
+    ends: Vec<End>,
+    _threads: Joiner,
+}
+
+impl Shards {
+    /// Gives the sets of `layers` to `width` threads, unless that is one. They send like `outbox`, or else through the packet thread.
+    pub(crate) fn start(
+        layers: &mut Layers,
+        width: Width,
+        outbox: Option<&Outbox>,
+        setting: &Setting,
+    ) -> io::Result<Self> {
+        let mut shards = Self::default();
+        if width == Width::ONE {
+            return Ok(shards);
+        }
+        for (nth, shard) in layers.split(width, outbox.is_some()).into_iter().enumerate() {
+            let (posts, taken) = crossbeam_channel::unbounded();
+            let (handed_datagrams, packets, bytes) = Default::default();
+            let (waker, unread_since) = (Waker::new()?, Time::NEVER.0.into());
+            let board = Arc::new(Board { waker, handed_datagrams, packets, bytes, unread_since });
+            let outbox = outbox.map(Outbox::sibling);
+            let thread = ShardThread::new((nth, shard), (taken, board.clone()), outbox, setting);
+            let mailer = setting.mailer.clone();
+            let guarded = move || {
+                if catch_unwind(AssertUnwindSafe(|| thread.run())).is_err() {
+                    mailer.send_now(Command::Stop);
+                }
+            };
+            let builder = std::thread::Builder::new().name("kestrel-shard".into());
+            shards._threads.0.push(builder.spawn(guarded)?);
+            shards.ends.push(End { posts, board });
+        }
+        Ok(shards)
+    }
+
+    /// How many shards the node has.
+    pub(crate) fn count(&self) -> usize {
+        self.ends.len().max(1)
+    }
+
+    /// Passes on all that `protocol` has for the shards. Call this at the end of each turn.
+    pub(crate) fn deliver(&self, protocol: &mut Layers) {
+        if self.ends.is_empty() {
+            return;
+        }
+        let mut dropped = 0;
+        protocol.take_deliveries(|nth, mut deliveries| {
+            let (end, before) = (&self.ends[nth], deliveries.len());
+            let handed = &end.board.handed_datagrams;
+            deliveries.retain(|it| {
+                let has_room = |waiting| (waiting < MOST_HANDED_DATAGRAMS).then_some(waiting + 1);
+                !matches!(it, Delivery::Datagram(_))
+                    || handed.fetch_update(Relaxed, Relaxed, has_room).is_ok()
+            });
+            dropped += before - deliveries.len();
+            let is_urgent = deliveries.iter().any(Delivery::is_urgent);
+            end.post(Post::Deliveries(deliveries), is_urgent);
+        });
+        protocol.out.count_many(Counter::PacketQueueFull, dropped);
+    }
+
+    /// Has the threads read and send by another socket. They read the former for as long as it is open.
+    pub(crate) fn move_to(&self, socket: &Arc<Socket>) {
+        self.ends.iter().for_each(|end| end.post(Post::Socket(socket.clone()), true));
+    }
+
+    /// Since when datagrams have waited for any shard.
+    pub(crate) fn unread_since(&self) -> Time {
+        let times = self.ends.iter().map(|it| Time(it.board.unread_since.load(Relaxed)));
+        times.fold(Time::NEVER, Time::min)
+    }
+
+    /// The datagrams that the threads have read, and their length.
+    pub(crate) fn received(&self) -> (u64, u64) {
+        self.ends.iter().fold((0, 0), |(packets, bytes), End { board, .. }| {
+            (packets + board.packets.load(Relaxed), bytes + board.bytes.load(Relaxed))
+        })
+    }
+}
+
+impl Drop for Shards {
+    fn drop(&mut self) {
+        self.ends.iter().for_each(|end| end.post(Post::Stop, true));
+    }
+}

@@ -1,0 +1,127 @@
+//! Nodes whose shards have threads and sockets. `NODE_SHARDS` gives them to the nodes of all other tests too.
+
+use std::net::UdpSocket;
+
+use kestrel_node::protocol::{Authenticator, Body, Class, Counter, Route, ValidatorIndex, Width};
+use kestrel_node::shred::{CodedSet, Shredder};
+use kestrel_node::{Cluster, Error, Event, Hook, Node, Slot};
+
+use crate::rig::{Rig, contents, free_address, pause, publish, read, run, told};
+
+/// Each set has a tree of its own, so neighbouring sets are in different shards.
+fn rig_of(mut rig: Rig) -> Rig {
+    rig.file.protocol.sets_per_tree = 1;
+    rig.file.protocol.direct = false;
+    rig
+}
+
+fn start(rig: &Rig, index: usize, shards: usize, hook: Option<Box<dyn Hook>>) -> Node {
+    let mut config = rig.config(index);
+    (config.shards, config.hook) = (Width::new(shards), hook);
+    Node::start(config).unwrap()
+}
+
+async fn pass_a_block(leader: &Node, others: &[Node], seed: u8) -> Result<(), Error> {
+    let bytes = contents(2_000_000, seed);
+    let block = publish(leader, None, &bytes).await?;
+    for node in others {
+        told(node, Event::Connected(block)).await?;
+        assert!(read(node, block).await? == bytes);
+    }
+    Ok(())
+}
+
+/// Sends node 1 so many shreds of `set` in node 0's name, all in datagrams of the class 1.
+fn send_as_class_one(rig: &Rig, set: &CodedSet, count: usize) {
+    let keys = Authenticator::new(&Cluster::new(rig.file.clone()).unwrap(), rig.keys[0].clone());
+    let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+    for shred in set.shreds().take(count) {
+        let body = Body::Shred(Route::LATER_WAVE, shred.into());
+        let datagram = keys.seal_as(Class::new(1).unwrap(), ValidatorIndex(1), body);
+        socket.send_to(&datagram.to_bytes(), rig.file.validators[1].address).unwrap();
+    }
+}
+
+/// The sets of a block of the slot that is running.
+async fn sets_of_now(rig: &Rig, node: &Node, seeds: [u8; 2]) -> Result<[Vec<CodedSet>; 2], Error> {
+    let slot = node.status().await?.slot.unwrap_or(Slot(0));
+    let (cluster, rule) = (rig.file.cluster, rig.file.protocol.coding);
+    Ok(seeds.map(|seed| {
+        let shredder = Shredder::new(cluster, rig.keys[0].clone(), rule, slot, None);
+        shredder.sets(&contents(300_000, seed)).collect()
+    }))
+}
+
+#[test]
+fn nodes_of_any_widths_relay_to_each_other_with_or_without_a_hook() {
+    struct Plain;
+    impl Hook for Plain {}
+    let (rig, widths) = (rig_of(Rig::new(6)), [4, 1, 2, 16, 4, 4]);
+    let hook = |index| (index == 5).then(|| Box::new(Plain) as _);
+    let nodes = Vec::from_iter((0..6).map(|index| start(&rig, index, widths[index], hook(index))));
+    run(async {
+        for seed in 0..3 {
+            pass_a_block(&nodes[0], &nodes[1..], seed).await?;
+        }
+        for (node, width) in nodes.iter().zip(widths).skip(1) {
+            let stats = node.stats().await?;
+            assert_eq!(stats.shards, width);
+            assert!(
+                stats.network.bytes_received > 6_000_000 && stats.network.bytes_sent > 1_000_000
+            );
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn shreds_that_are_steered_wrongly_are_handed_over() {
+    let rig = rig_of(Rig::new(2));
+    let node = start(&rig, 1, 4, None);
+    run(async {
+        let [sets, _] = sets_of_now(&rig, &node, [1, 2]).await?;
+        while node.stats().await?.protocol[Counter::RebuiltSets] < 3 {
+            sets.iter().for_each(|set| send_as_class_one(&rig, set, 256));
+            pause().await;
+        }
+        told(&node, Event::Connected(sets[2].header().block().unwrap())).await?;
+        assert!(node.stats().await?.protocol[Counter::StrayShreds] >= 128);
+        Ok(())
+    });
+}
+
+#[test]
+fn two_versions_whose_sets_are_in_different_shards_make_a_proof() {
+    let rig = rig_of(Rig::new(2));
+    let node = start(&rig, 1, 4, None);
+    run(async {
+        let mut events = node.subscribe(Some(Slot(0))).await?;
+        let [one, other] = sets_of_now(&rig, &node, [1, 2]).await?;
+        send_as_class_one(&rig, &one[0], 1);
+        send_as_class_one(&rig, &other[1], 1);
+        while !matches!(events.next().await?.event, Event::Equivocation(_)) {}
+        Ok(())
+    });
+}
+
+#[test]
+fn shards_follow_their_node_to_another_port_and_free_it_at_a_stop() {
+    let rig = rig_of(Rig::until(0, 2));
+    let (mover, leader) = (start(&rig, 0, 4, None), start(&rig, 1, 2, None));
+    let moved = free_address(mover.address().ip());
+    run(async {
+        let mut spec = rig.epoch(1, 1);
+        spec.validators[0].address = moved;
+        for node in [&mover, &leader] {
+            node.add_epoch(spec.clone()).await?;
+        }
+        pass_a_block(&leader, std::slice::from_ref(&mover), 1).await?;
+        assert_eq!(mover.address(), moved);
+        while UdpSocket::bind(rig.file.validators[0].address).is_err() {
+            pause().await;
+        }
+        mover.shutdown().await;
+        UdpSocket::bind(moved).unwrap();
+        Ok(())
+    });
+}
