@@ -57,12 +57,12 @@ def kind_of(body, map_id):
 
 
 def as_stranger(link, true, false, map_id=0):
-    """The false shred in the name of a member, whose key the sender lacks."""
+    """The false shred in a recorded datagram of a member, whose key the sender lacks."""
     kind = kind_of(false, map_id)
     true = true.bare if kind in wire.BARE_IN_TREES else true
-    tag = link.seal(kind, true)[10:18]
-    tag = flip(tag) if false == true else tag
-    return bytes([wire.VERSION, kind]) + link.own[:8] + tag + bytes(false)
+    frame = link.frame(kind, true)
+    tag = flip(frame[1:9]) if false == true else frame[1:9]
+    return link.pack([frame[:1] + tag + frame[9:11] + bytes(false)], 0)
 
 
 def as_validator(link, true, false, map_id=0):
@@ -109,7 +109,7 @@ def start_one_node(cluster):
 def drain(rogue, node):
     """Returns once the node has read all that was sent to it."""
     nonce = rogue.nonce()
-    rogue.say(node.index, wire.PROBE, nonce, wire.u64(1))
+    rogue.say(node.index, wire.PROBE, nonce, wire.probe(wire.u64(1)))
     wait_for(lambda: rogue.messages_heard(wire.ALIVE, nonce), "an answer to a probe")
 
 

@@ -49,7 +49,7 @@ def test_datagrams_match(sets):
     link = wire.Link(RULES.id, LEADER, RULES.members[11].key)
     assert VECTORS["from_the_leader_to_validator_11"] == {
         "pair_key": link.pair_key.hex(),
-        "probe": link.seal(wire.MESSAGE, wire.message(wire.PROBE, NONCE, CHALLENGE)).hex(),
+        "probe": link.seal(wire.MESSAGE, wire.message(wire.PROBE, NONCE, wire.probe(CHALLENGE))).hex(),
         "set_0_shred_200_under_map_0": link.seal(wire.TREE, sets[0][200]).hex(),
         "set_1_shred_8_under_map_7": link.seal(wire.TREE + 7, sets[1][8]).hex(),
         "set_1_shred_11_bare_under_map_1": link.seal(wire.BARE + 1, sets[1][11].bare).hex(),
@@ -60,6 +60,21 @@ def test_datagrams_match(sets):
     }
 
 
+def test_numbered_datagrams_match(sets):
+    link = wire.Link(RULES.id, LEADER, RULES.members[11].key)
+    ends, time = (0x21222324, 0x31323334), 0x41424344
+    bare = [link.frame(wire.BARE + 1, sets[0][index].bare) for index in (1, 2)]
+    front, back = wire.halves(link.frame(wire.PUSH, sets[0][3]))
+    packed = [*bare, wire.message(wire.NOTHING, NONCE)]
+    assert VECTORS["numbered_from_the_leader_to_validator_11"] == {
+        "two_bare_shreds_and_a_message": link.pack(packed, 0, ends, 0, time).hex(),
+        "halves_of_set_0_shred_3_from_a_partner": [
+            link.pack([half], 0, ends, number, time).hex()
+            for number, half in enumerate([back, front, front], 1)
+        ],
+    }
+
+
 def test_a_greeting_matches():
     link, serial = wire.GuestLink(RULES.id, LEADER, RULES.members[11].key, 4), 0x3132333435363738
     member = wire.Link(RULES.id, LEADER, link.peer)
@@ -67,7 +82,7 @@ def test_a_greeting_matches():
     cookie = wire.greeting(wire.COOKIE, link.peer, hello[35:59], wire.u64(COOKIE))
     vector = dict(VECTORS["greeting_of_validator_11_by_the_leader"])
     from_upstream = bytes.fromhex(vector.pop("nothing_from_the_upstream"))
-    assert link.open(from_upstream) == (wire.MESSAGE, nothing)
+    assert link.open(from_upstream) == [(wire.MESSAGE, nothing)]
     assert wire.is_hello(RULES.id, link.own, hello, member)
     assert vector == {
         "pair_key": link.pair_key.hex(),
@@ -86,7 +101,7 @@ def test_transport_keys_match():
     own, peer = (SigningKey(bytes.fromhex(seed)) for seed in seeds)
     names = [bytes(KEYS[n].verify_key) for n in (0, 11)]
     link = wire.Link(RULES.id, own, bytes(peer.verify_key), names)
-    probe = link.seal(wire.MESSAGE, wire.message(wire.PROBE, NONCE, CHALLENGE))
+    probe = link.seal(wire.MESSAGE, wire.message(wire.PROBE, NONCE, wire.probe(CHALLENGE)))
     assert link.pair_key.hex() == vector["pair_key"]
     assert probe.hex() == vector["probe_from_0_to_11"]
 
@@ -109,10 +124,10 @@ def test_messages_match():
     status = struct.pack("<HHBB", 580, 40, 1, 0) + bytes([0, 4 * 1, 4 * 2 + 1, 4 * 3 + 3, 3]) + needs
     vote = wire.seal_vote(b"\6" * 16, b"\5" * 32, 10, 0x1112131415161718, struct.pack("<IB", 7, 1) + b"yes")
     made = {
-        "probe": (wire.PROBE, NONCE, CHALLENGE),
-        "probe_for_a_report": (wire.PROBE, NONCE, CHALLENGE + wire.u64(3)),
-        "alive": (wire.ALIVE, NONCE, CHALLENGE),
-        "alive_at_0_35_unknown_900_ms": (wire.ALIVE, NONCE, CHALLENGE + report),
+        "probe": (wire.PROBE, NONCE, wire.probe(CHALLENGE)),
+        "probe_for_a_report": (wire.PROBE, NONCE, wire.probe(CHALLENGE, 3)),
+        "alive": (wire.ALIVE, NONCE, wire.alive(CHALLENGE, b"", 10, 5, 4)),
+        "alive_at_0_35_unknown_900_ms": (wire.ALIVE, NONCE, wire.alive(CHALLENGE, report)),
         "ask_shreds": (wire.ASK_SHREDS, NONCE, wire.ask_shreds(*PARENT, wire.bits(b"\5" * 32), 7)),
         "ask_headers": (wire.ASK_HEADERS, NONCE, block + wire.u64(1)),
         "ask_any_tail": (70, NONCE, wire.u64(3) + b"\5" * 32),

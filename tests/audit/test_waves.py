@@ -95,7 +95,7 @@ def test_a_silent_address_is_sent_no_more_than_its_allowance_until_it_answers(ma
         return not sets_heard(rogue, slot_of(cluster.root))
 
     def answer_without_the_challenge(asker, request, nonce, rest):
-        answer(asker, request, nonce, wire.u64(1) if request == wire.PROBE else rest)
+        answer(asker, request, nonce, wire.probe(wire.u64(1)) if request == wire.PROBE else rest)
 
     rogue.answer = answer_without_the_challenge
     cluster.start()
@@ -121,7 +121,8 @@ def test_a_head_asks_for_a_map_that_it_missed_and_then_relays(make_cluster):
         inbox.settimeout(PATIENCE)
         for shred in some:
             rogue.raw(head.index, link.seal(wire.TREE + maps.FIRST_WAVE, shred))
-        messages = (wire.split_message(link.open(inbox.recv(2000))[1]) for _ in range(100))
+        frames = (frame for _ in range(100) for frame in link.open(inbox.recv(2000)))
+        messages = (wire.split_message(body) for _, body in frames)
         asked = next(message for message in messages if message[0] == wire.ASK_RELAY_MAP)
     assert asked[2] == wire.u64(0) + b"\1"
     rogue.say(head.index, wire.RELAY_MAP, 0, bytes(part))

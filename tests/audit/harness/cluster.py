@@ -260,7 +260,7 @@ class Cluster:
         if self.rogue:
             self.rogue.stop()
         if count := self.network.counters()["oversized"]:
-            self.record.note("bad_datagrams", count=count, flaw="over 1,432 bytes")
+            self.record.note("bad_datagrams", count=count, flaw="over 1,452 bytes")
         self.network.close()
 
     def remove(self, evidence):

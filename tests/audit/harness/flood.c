@@ -14,9 +14,9 @@
 #include <sys/socket.h>
 #include <time.h>
 
-enum { KINDS = 1024, BATCH = 32, LARGEST = 1432, VERSION = 4, TREE = 0x00, BARE = 0x31 };
-// Offsets in a datagram: of a whole shred's fields, and of the slot in a bare shred's set id.
-enum { SLOT_AT = 18, NUMBER_AT = 34, PREVIOUS_SLOT_AT = 67, BARE_SLOT_AT = 44 };
+enum { KINDS = 1024, BATCH = 32, LARGEST = 1452, VERSION = 7, WHOLE = 0x80, BARE = 0x81 };
+// Offsets in a datagram: of its frame's type, of a whole shred's fields, and of the slot in a bare shred's set id.
+enum { TYPE_AT = 38, SLOT_AT = 49, NUMBER_AT = 65, PREVIOUS_SLOT_AT = 98, BARE_SLOT_AT = 75 };
 
 static struct {
     uint8_t bytes[LARGEST];
@@ -55,8 +55,8 @@ static void load(int at, uint32_t source) {
 static void make_current(uint8_t *datagram, uint64_t slot) {
     uint64_t slot_and_parent[2] = {slot, slot - 1};
     if (datagram[0] != VERSION) return;
-    if (datagram[1] == BARE) memcpy(datagram + BARE_SLOT_AT, &slot, sizeof slot);
-    if (datagram[1] != TREE) return;
+    if (datagram[TYPE_AT] == BARE) memcpy(datagram + BARE_SLOT_AT, &slot, sizeof slot);
+    if (datagram[TYPE_AT] != WHOLE) return;
     memcpy(datagram + SLOT_AT, slot_and_parent, sizeof slot_and_parent);
     memcpy(datagram + PREVIOUS_SLOT_AT, &slot_and_parent[datagram[NUMBER_AT] == 0], sizeof slot);
 }

@@ -18,18 +18,23 @@ _MARGIN = 16 / 15
 
 
 def _junk(cluster, victim, chance):
-    """Nine in ten are the dearest junk: a whole shred in a member's name, with a wrong tag.
+    """Nine in ten are the dearest junk: a member's datagram in which a whole shred has been altered.
 
-    No two share a payload or a path, so each must be hashed to the top. The rest are bare shreds in
-    a member's name, and random bytes.
+    No two share a payload or a path, so each must be hashed to the top. The rest are altered bare
+    shreds, and random bytes.
     """
     full = shreds.cut(cluster.rules, cluster.keys[0], 0, None, bytes(cluster.rules.set_bytes))[0]
-    members = [cluster.key(n) for n in range(len(cluster.keys)) if n != victim.index]
+    others = (key for n, key in enumerate(cluster.keys) if n != victim.index)
+    links = [wire.Link(cluster.rules.id, key, cluster.key(victim.index)) for key in others]
+
+    def altered(type_, kind, shred):
+        frame = bytes([type_]) + chance.randbytes(8) + bytes([kind, 0]) + bytes(shred)
+        return chance.choice(links).pack([frame], 0)
+
     for at in range(_KINDS):
-        sender_and_tag = chance.choice(members)[:8] + chance.randbytes(8)
         if at % 20 == 19:
             bare = replace(chance.choice(full).bare, set_id=chance.randbytes(32))
-            yield bytes([wire.VERSION, wire.BARE + 1]) + sender_and_tag + bytes(bare)
+            yield altered(wire.BARE_FRAME, 1, bare)
             continue
         if at % 20 == 9:
             yield chance.randbytes(chance.randint(1, wire.MAX_DATAGRAM))
@@ -41,7 +46,7 @@ def _junk(cluster, victim, chance):
             path=chance.randbytes(len(model.path)),
             payload=chance.randbytes(len(model.payload)),
         )
-        yield bytes([wire.VERSION, wire.TREE]) + sender_and_tag + bytes(shred)
+        yield altered(wire.WHOLE_FRAME, wire.TREE, shred)
 
 
 def _socket_drops(port):

@@ -66,7 +66,10 @@ class Guest:
         self.heard.append(datagram)
         if datagram[1] == wire.GREETING:
             return self._send(self._link.join(datagram), outlet)
-        kind, body = self._link.open(datagram)
+        for kind, body in self._link.open(datagram):
+            self._take(kind, body)
+
+    def _take(self, kind, body):
         if kind == wire.FEED:
             self.fed_slots.add(body.header.slot)
         elif kind == wire.MESSAGE and body[0] == wire.CLOCK:

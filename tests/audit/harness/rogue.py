@@ -32,7 +32,7 @@ class Rogue:
         self.heard, self.served, self._flaws = [], {}, Counter()
         self.rank = self.rules.rank_of[cluster.key(index)]
         self.parts, self.report = set(), wire.Report([], None, ())
-        self._misshapen = []
+        self._misshapen, self._tags = [], {}
         self._nonces = itertools.count()
         # What it has asked, by node and nonce; and the two nonces of what it has asked again (T4).
         self._asked, self._second_nonces, self._first_nonces = {}, {}, {}
@@ -74,29 +74,44 @@ class Rogue:
                 datagram = self._socket.recv(65536)
             except TimeoutError:
                 continue
-            if self._put_off is None or datagram[1:2] == bytes([wire.MESSAGE]):
+            if self._put_off is None or self._has_message(datagram):
                 self._hear(datagram)
             else:
                 self._put_off.append(datagram)
         for datagram in self._put_off or ():
             self._hear(datagram)
 
+    def _has_message(self, datagram):
+        try:
+            return wire.frames(datagram)[-1][0] < wire.FRONT
+        except shreds.Malformed:
+            return False
+
     def _hear(self, datagram):
         try:
             if self._is_hello(datagram):
                 return
             sender = self._senders[datagram[2:10]]
-            kind, body = self.links[sender].open(datagram)
-            if kind == wire.MESSAGE:
-                self._read(*wire.split_message(body))
+            opened = self.links[sender].open(datagram)
+            for kind, body in opened:
+                if kind == wire.MESSAGE:
+                    self._read(*wire.split_message(body))
+            self._check_number(sender, datagram)
         except (KeyError, shreds.Malformed) as flaw:
             self._flaws[f"not as specified: {flaw}"] += 1
             return
-        if kind == wire.MESSAGE:
-            body = self._follow_clock(sender, *wire.split_message(body))
-        self.heard.append(Heard(sender, kind, body, datagram))
-        if kind == wire.MESSAGE:
-            self.answer(sender, *wire.split_message(body))
+        for kind, body in opened:
+            if kind == wire.MESSAGE:
+                body = self._follow_clock(sender, *wire.split_message(body))
+            self.heard.append(Heard(sender, kind, body, datagram))
+            if kind == wire.MESSAGE:
+                self.answer(sender, *wire.split_message(body))
+
+    def _check_number(self, sender, datagram):
+        """No process gives two datagrams of one class the same number."""
+        numbered = sender, datagram[1], datagram[10:14], datagram[18:24]
+        if self._tags.setdefault(numbered, datagram[28:36]) != datagram[28:36]:
+            raise shreds.Malformed("a number was used twice")
 
     def _follow_clock(self, sender, message, word, rest):
         """Asks again when told the time. Returns the message under the nonce that was first used."""
@@ -118,13 +133,13 @@ class Rogue:
             self.parts.add(maps.Part.parse(word, rest))
         elif message == wire.STATUS:
             wire.decode_status(rest)
-        elif message == wire.ALIVE and len(rest) != 8:
-            wire.decode_report(rest[8:])
+        elif message == wire.ALIVE and (report := rest[8 + len(wire.PADDING) :]):
+            wire.decode_report(report)
 
     def answer(self, asker, request, nonce, rest):
         if request == wire.PROBE:
-            report = wire.encode_report(self.report) if rest[8:] else b""
-            self.say(asker, wire.ALIVE, nonce, rest[:8] + report)
+            report = wire.encode_report(self.report) if wire.wants_report(rest) else b""
+            self.say(asker, wire.ALIVE, nonce, wire.alive(rest[:8], report))
         elif request == wire.ASK_STATUS:
             self.say(asker, wire.TIP, nonce, self.rules.settings_digest())
         elif request in (wire.ASK_SHREDS, wire.ASK_HEADERS) and rest[8:40] in self.served:
@@ -184,7 +199,7 @@ class Rogue:
             if any(self.messages_heard(wire.ALIVE, nonce) for nonce in nonces):
                 return True
             nonces.append(self.nonce())
-            self.say(node.index, wire.PROBE, nonces[-1], wire.u64(1))
+            self.say(node.index, wire.PROBE, nonces[-1], wire.probe(wire.u64(1)))
 
         wait_for(answered, f"node {node.index} to answer a probe")
 

@@ -12,8 +12,12 @@ from spec import coding
 from spec.cluster import kdf
 from spec.shreds import BareShred, Malformed, Shred
 
-VERSION, MAX_DATAGRAM = 6, 1432
-# The id of a relay map is added to these two kinds.
+VERSION, MAX_DATAGRAM, LARGEST_DATAGRAM, HEAD = 7, 1452, 8972, 36
+FRONT, BACK, WHOLE_FRAME, BARE_FRAME = range(0x7E, 0x82)
+# What a probe has in place of its answer's process, features and width.
+PADDING = bytes(17)
+# Here a frame's kind is that of its whole shred, or `BARE` more for a bare one, or else `MESSAGE`.
+# The id of a relay map is added to these two.
 TREE, BARE = 0x00, 0x30
 MESSAGE, ANSWER, HALF_PROOF = 0x20, 0x21, 0x22
 FEED, GREETING, PUSH = 0x23, 0x24, 0x25
@@ -49,6 +53,50 @@ def map_id(kind):
     return kind - (BARE if kind in BARE_IN_TREES else TREE)
 
 
+def probe(challenge: bytes, slot: int | None = None) -> bytes:
+    """The rest of a `Probe`."""
+    return challenge + PADDING + (b"" if slot is None else u64(slot))
+
+
+def alive(challenge: bytes, report: bytes = b"", process: int = 0, features: int = 0, width: int = 1) -> bytes:
+    """The rest of an `Alive`."""
+    return challenge + u64(process, features) + bytes([width]) + report
+
+
+def wants_report(probe: bytes) -> bool:
+    return len(probe) > 8 + len(PADDING)
+
+
+def frames(datagram: bytes) -> list[bytes]:
+    """Each frame of a datagram, from its type on."""
+    if not HEAD < len(datagram) <= LARGEST_DATAGRAM or datagram[0] != VERSION:
+        raise Malformed("a datagram of the wrong length or version")
+    if datagram[1] not in (*range(16), MESSAGE):
+        raise Malformed(f"a datagram of unknown class {datagram[1]}")
+    found, rest = [], datagram[HEAD:]
+    while rest:
+        length = int.from_bytes(rest[:2], "little")
+        frame, rest = rest[2 : 2 + length], rest[2 + length :]
+        if not 0 < length == len(frame) or (frame[0] >= WHOLE_FRAME and length < 9):
+            raise Malformed("a frame of the wrong length")
+        found.append(frame)
+    return found
+
+
+def split_frame(frame: bytes) -> tuple[int, bytes]:
+    """A frame's kind, and its message or the bytes of its shred."""
+    if frame[0] < WHOLE_FRAME:
+        return MESSAGE, frame
+    if frame[0] > BARE_FRAME or frame[10:11] != b"\0":
+        raise Malformed("a frame of an unknown type or edition")
+    return frame[9] + (BARE if frame[0] == BARE_FRAME else 0), frame[11:]
+
+
+def halves(whole: bytes) -> tuple[bytes, bytes]:
+    """The front and the back of a whole shred's frame (W10)."""
+    return bytes([FRONT]) + whole[1:-1184], bytes([BACK]) + whole[1:9] + whole[-1184:]
+
+
 def seal_vote(pair_key: bytes, sender: bytes, process: int, number: int, vote: bytes) -> bytes:
     """What follows the receiver's process in a `Vote` (V4)."""
     key = kdf("kestrel turbine v7 vote key", pair_key + sender + u64(process))
@@ -82,15 +130,33 @@ class Link:
         self.pair_key = self._key = kdf(self.CONTEXT, material)[:16]
         self._own_sender, self._peer_sender = self.own[:8], peer[:8]
 
-    def _tag(self, sender, kind, body):
-        covered = body if kind == MESSAGE else body.digest
-        text = sender + covered + bytes([VERSION, kind])
-        return bindings.crypto_shorthash_siphash24(text, self._key)
+    def _mac(self, text: bytes, ending: int) -> bytes:
+        return bindings.crypto_shorthash_siphash24(text + bytes([VERSION, ending]), self._key)
+
+    def _frame(self, sender: bytes, kind: int, body: bytes | Shred | BareShred) -> bytes:
+        if kind == MESSAGE:
+            return bytes(body)
+        type_, route = (BARE_FRAME, kind - BARE) if kind >= BARE else (WHOLE_FRAME, kind)
+        route = bytes([route, 0])
+        return bytes([type_]) + self._mac(sender + body.digest + route, type_) + route + bytes(body)
+
+    def _head_tag(self, head: bytes, frames: list[bytes]) -> bytes:
+        covered = (struct.pack("<H", len(f)) + (f if f[0] < WHOLE_FRAME else f[:9]) for f in frames)
+        return self._mac(head[:28] + b"".join(covered), MESSAGE)
+
+    def frame(self, kind: int, body: bytes | Shred | BareShred) -> bytes:
+        """The frame that carries `body`, from its type on."""
+        return self._frame(self._own_sender, kind, body)
+
+    def pack(self, frames: list[bytes], class_: int, ends: tuple[int, int] = (0, 0), number: int = 0, time: int = 0) -> bytes:
+        """The datagram with these frames. `ends` are its `from` and its `to`."""
+        head = bytes([VERSION, class_]) + self._own_sender + struct.pack("<II", *ends)
+        head += u64(number)[:6] + struct.pack("<I", time)
+        return head + self._head_tag(head, frames) + b"".join(struct.pack("<H", len(f)) + f for f in frames)
 
     def seal(self, kind, body):
-        """The datagram that carries `body`: a Shred, a BareShred, or the bytes of a message."""
-        sender = self._own_sender
-        return bytes([VERSION, kind]) + sender + self._tag(sender, kind, body) + bytes(body)
+        """The datagram, with no number, that carries `body`: a Shred, a BareShred, or the bytes of a message."""
+        return self.pack([self.frame(kind, body)], MESSAGE if kind == MESSAGE else 0)
 
     def hello_tag(self, sender, words):
         """The tag of a `Hello` from the end with the transport key `sender` to the other."""
@@ -98,19 +164,22 @@ class Link:
         return bindings.crypto_shorthash_siphash24(text, self.pair_key)
 
     def open(self, datagram):
-        """The kind and body of a datagram from the peer."""
-        if not 18 < len(datagram) <= MAX_DATAGRAM or datagram[0] != VERSION:
-            raise Malformed("a datagram of the wrong length or version")
-        kind, body = datagram[1], datagram[18:]
-        if kind in WHOLE:
-            body = Shred.parse(body)
-        elif kind in ALL_BARE:
-            body = BareShred.parse(body)
-        elif kind != MESSAGE:
-            raise Malformed(f"a datagram of unknown kind {kind}")
-        if datagram[2:18] != self._peer_sender + self._tag(self._peer_sender, kind, body):
+        """The kind and body of each frame of a datagram from the peer."""
+        found, opened = frames(datagram), []
+        if (datagram[2:10], datagram[28:HEAD]) != (self._peer_sender, self._head_tag(datagram, found)):
             raise Malformed("a datagram with the wrong tag")
-        return kind, body
+        for frame in found:
+            kind, body = split_frame(frame)
+            if kind in WHOLE:
+                body = Shred.parse(body)
+            elif kind in ALL_BARE:
+                body = BareShred.parse(body)
+            elif kind != MESSAGE:
+                raise Malformed(f"a shred of unknown kind {kind}")
+            if frame != self._frame(self._peer_sender, kind, body):
+                raise Malformed("a shred with the wrong tag")
+            opened.append((kind, body))
+        return opened
 
 
 class GuestLink(Link):
