@@ -65,8 +65,11 @@ pub(crate) const PROMISED_LOSS: f64 = 0.15;
 pub(crate) const DIRECT_MARGIN: f64 = 4.0;
 /// Bound: a direct block takes its leader's link for at most this share of a slot, which leaves room to relay for others.
 pub(crate) const DIRECT_SHARE_OF_SLOT: f64 = 0.5;
-/// Tuned (`small-blocks`): a head takes about this long to wake, to check a set's signature and to send it on.
+/// Tuned (`small-blocks`): a head takes about this long to wake, and to send on what it has read.
 pub(crate) const TIME_AT_A_HEAD: Duration = ms(1);
+/// Tuned (`lan-4` of `peers/end-to-end`): relaying adds this much for each set of a batch. Its shreds travel whole and are
+/// checked singly, and none can be rebuilt until nearly all of the batch has come.
+pub(crate) const TIME_TO_RELAY_A_SET: Duration = Duration::from_micros(250);
 /// Derived: every node has seen a first wave this long after it began.
 pub(crate) const SEEN_WITHIN: Duration = ms(UNKNOWN_ROUND_TRIP.as_millis() as u64 / 2);
 

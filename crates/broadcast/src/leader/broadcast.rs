@@ -1,5 +1,6 @@
 //! The broadcast of one slot's block: its first wave, and the top-ups and laps that go beside it and after it.
 
+use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -65,6 +66,7 @@ pub(super) struct Broadcast {
     first_wave: FirstWave,
     /// Whether no relay map has been announced, only because the block is expected to go directly.
     is_map_put_off: bool,
+    to_heads: OnceCell<Duration>,
     served_first: ServedFirst,
     hold: Hold,
     laps: Laps,
@@ -103,6 +105,7 @@ impl Broadcast {
             stage: Stage::FirstWave,
             first_wave,
             is_map_put_off,
+            to_heads: OnceCell::new(),
             served_first: ServedFirst::default(),
             hold: Hold::default(),
             laps,
@@ -309,7 +312,10 @@ impl Broadcast {
             let sets =
                 if go_on.is_none() { publication.take_signed(env, out, most) } else { Vec::new() };
             if sets.is_empty() {
-                let code_more = publication.request(env, out, go_on.is_none(), shared.notices);
+                let is_direct =
+                    publication.waiting_sets(env) > 0 && self.goes_direct(env, out, publication);
+                let code_more =
+                    publication.request(env, out, (go_on.is_none(), is_direct), shared.notices);
                 led.requested.extend(publication.awaits_signer().then_some(self.slot));
                 return go_on.into_iter().chain(code_more).min();
             }
@@ -317,9 +323,7 @@ impl Broadcast {
                 self.throttle.claim_turn(env, out, &sets[0]);
             }
             let waiting = (publication.waiting_sets(env), publication.feed == Feed::Open);
-            let taken = self.first_wave.sets.len() * env.cluster.settings().coding.set_bytes();
-            let unsent = (publication.len - taken, publication.feed == Feed::Open);
-            match hops::goes_direct(env, out, self.slot, self.throttle.outlook, unsent) {
+            match self.goes_direct(env, out, publication) {
                 true => self.queue_direct(env, out, &sets),
                 false => {
                     let block = (self.slot, &self.throttle);
@@ -330,6 +334,13 @@ impl Broadcast {
             }
             led.signed.extend(sets);
         }
+    }
+
+    /// Whether the next sets of `publication` go straight to every member.
+    fn goes_direct(&self, env: &Env, out: &Outputs, publication: &Publication) -> bool {
+        let taken = self.first_wave.sets.len() * env.cluster.settings().coding.set_bytes();
+        let unsent = (publication.len.saturating_sub(taken), publication.feed == Feed::Open);
+        hops::goes_direct(env, out, self.slot, (self.throttle.outlook, &self.to_heads), unsent)
     }
 
     fn queue_direct(&mut self, env: &Env, out: &mut Outputs, sets: &[Arc<CodedSet>]) {

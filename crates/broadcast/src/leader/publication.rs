@@ -28,6 +28,10 @@ use crate::tree::pace::batch_room;
 /// two batches.
 const CODING_PAUSE: Duration = ms(1);
 
+/// A batch of direct sets has one set for every so many before it. The link then never waits long for the coder, and a long
+/// block still takes few turns.
+const DIRECT_BATCH_ONE_IN: usize = 4;
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Feed {
     /// The client may add more bytes.
@@ -156,18 +160,23 @@ impl Publication {
     /// Codes the next few sets and asks for their signatures, if they are due. Returns when to go on.
     ///
     /// Coding takes time from sending. So for a signer that answers at once, sets are due only when the
-    /// first wave has run out. For any other they are due as soon as there are the bytes.
+    /// first wave has run out. For any other they are due as soon as there are the bytes. Direct sets share no trees, so
+    /// they need not wait for a whole batch to be coded.
     pub(super) fn request(
         &mut self,
         env: &Env,
         out: &mut Outputs,
-        is_idle: bool,
+        (is_idle, is_direct): (bool, bool),
         notices: &mut Vec<Notice>,
     ) -> Option<Time> {
         self.is_signer_slow |=
             self.requested.iter().any(|it| it.signed.is_none() && it.asked_at < env.now);
         if self.is_signer_slow || (is_idle && self.requested.is_empty()) {
-            notices.extend((0..self.codable_sets(env)).map(|_| self.request_one(env, out)));
+            let coded =
+                (self.len - self.pieces.bytes()) / env.cluster.settings().coding.set_bytes();
+            let most = if is_direct { (coded / DIRECT_BATCH_ONE_IN).max(1) } else { usize::MAX };
+            notices
+                .extend((0..self.codable_sets(env).min(most)).map(|_| self.request_one(env, out)));
         }
         let codes_ahead = self.is_signer_slow || self.awaits_signer();
         (codes_ahead && self.codable_sets(env) > 0).then(|| env.now + CODING_PAUSE)

@@ -74,6 +74,24 @@ fn a_link_that_nobody_has_declared_or_measured_is_trusted_with_copies_of_only_a_
     assert!(from_leader.sum::<usize>() < 600_000, "the leader sent every member a copy");
 }
 
+/// Four nodes in one rack, which have had a first block.
+fn rack() -> Net {
+    let mut file = with_links(4, 10_000);
+    file.protocol.direct = true;
+    let mut net = Net::new(file);
+    net.distance = |_, _| 0;
+    publish(&mut net, 0, 1_000_000);
+    net
+}
+
+#[test]
+fn a_hop_costs_more_for_more_sets_so_a_few_members_in_one_rack_get_large_blocks_directly() {
+    let mut net = rack();
+    for (slot, len) in [(4, 1_000_000), (8, 1_900_000)] {
+        assert!(all_shreds_are_direct(&publish(&mut net, slot, len).2), "{len} bytes");
+    }
+}
+
 #[test]
 fn the_wait_has_no_step_where_relays_take_over() {
     for mut net in clusters() {

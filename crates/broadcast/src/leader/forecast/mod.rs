@@ -204,7 +204,7 @@ fn direct_bytes(env: &Env, slot: Slot, situation: Situation) -> Vec<usize> {
     let bytes = hops::wire_bytes(env, loss, block_bytes) * (members.len() - 1);
     let of_link = |mbit: u32| {
         let link = if mbit == 0 { hops::UNKNOWN_LINK } else { Rate::mbit(mbit.into()) };
-        let vantage = Vantage { link, loss, to_heads };
+        let vantage = Vantage { link, loss, to_heads: &|| to_heads };
         bytes * usize::from(hops::is_direct_sooner(env, vantage, slot, outlook, (first_set, true)))
     };
     members.iter().map(|it| of_link(it.link_mbit)).collect()
