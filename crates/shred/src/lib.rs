@@ -56,6 +56,7 @@ pub use keys::{BadSignature, Secret, SecretKey, Signature};
 pub use lanes::{BadLanes, Lane, Lanes, PerLane};
 pub use malformed::Malformed;
 pub use proof::{BadProof, EquivocationProof, Half};
+pub use rows::stock_buffer;
 pub use set::{BadCode, CodedSet, Set, UnsignedSet};
 pub use shred::{Shred, Unhashed, VerifiedShred};
 pub use shredder::{Shredder, UnsignedShredder};

@@ -16,7 +16,27 @@ const LEAST_KEPT_BYTES: usize = 64 << 10;
 /// This much may always be kept unused: the data and parity of one block of 8 MB, whose sets are dropped together.
 const MAX_IDLE_BYTES: usize = 16 << 20;
 
-static IDLE: Mutex<Idle> = Mutex::new(Idle { buffers: VecDeque::new(), bytes: 0, parity_bytes: 0 });
+/// [`stock_buffer`] keeps at most this much ready.
+const MOST_STOCKED_BYTES: usize = 4 << 20;
+
+static IDLE: Mutex<Idle> = Mutex::new(Idle {
+    buffers: VecDeque::new(),
+    bytes: 0,
+    parity_bytes: 0,
+    lacked_bytes: 0,
+    longest: 0,
+});
+
+/// Has the system back one more buffer for a set, if too few are ready for a block like those before.
+///
+/// It is for the idle time of a process that keeps its blocks. That gets no buffers back until its memory is full, and each
+/// block would wait for fresh pages.
+pub fn stock_buffer() {
+    let Some(len) = idle().shortage() else { return };
+    // Zeros would leave the pages untouched.
+    let buffer = vec![1; len].into();
+    idle().keep(buffer, false);
+}
 
 fn idle() -> MutexGuard<'static, Idle> {
     IDLE.lock().unwrap_or_else(PoisonError::into_inner)
@@ -30,14 +50,24 @@ struct Idle {
     /// The parity that is in use. Only sets in flight have any, so it grows with the stream's rate, and not with the
     /// blocks that a client keeps. A fast stream drops more at once, so half as much may be kept unused.
     parity_bytes: usize,
+    /// How much has ever been asked for in vain, and the longest such buffer.
+    lacked_bytes: usize,
+    longest: usize,
 }
 
 impl Idle {
+    /// The length of a buffer that is worth making ahead of time.
+    fn shortage(&self) -> Option<usize> {
+        (self.bytes < self.lacked_bytes.min(MOST_STOCKED_BYTES)).then_some(self.longest)
+    }
+
     fn take(&mut self, len: usize, is_parity: bool) -> Option<Box<[u8]>> {
         self.parity_bytes += len * usize::from(is_parity);
         let Some(at) = self.buffers.iter().rposition(|buffer| buffer.len() == len) else {
             // A new buffer replaces an unused one, so there are never more than were once in use together.
             self.free_oldest();
+            (self.lacked_bytes, self.longest) =
+                (self.lacked_bytes.saturating_add(len), self.longest.max(len));
             return None;
         };
         self.bytes -= len;
@@ -125,6 +155,18 @@ mod tests {
         (0..5).for_each(|mark| idle.keep(vec![mark; len].into(), false));
         let marks = std::iter::from_fn(|| Some(idle.take(len, false)?[0]));
         assert_eq!((Vec::from_iter(marks), idle.bytes), (vec![4, 3, 2], 0));
+    }
+
+    #[test]
+    fn blocks_that_are_kept_find_their_buffers_stocked_after_the_first() {
+        let (mut idle, len) = (Idle::default(), 128 << 10);
+        let found = Vec::from_iter([8, 8, 8, 64, 64].map(|sets| {
+            while let Some(len) = idle.shortage() {
+                idle.keep(vec![0; len].into(), false);
+            }
+            (0..sets).filter_map(|_| idle.take(len, false)).count()
+        }));
+        assert_eq!(found, [0, 8, 8, 8, MOST_STOCKED_BYTES / len]);
     }
 
     #[test]

@@ -38,6 +38,14 @@ impl<H: Host> Core<H> {
         true
     }
 
+    /// Makes memory ready for a transport's next block, unless something is due soon.
+    pub(super) fn use_idle_time(&self) {
+        const IDLE: std::time::Duration = std::time::Duration::from_millis(2);
+        if self.protocol.full().is_none() && self.protocol.next_deadline() - self.now > IDLE {
+            kestrel_shred::stock_buffer();
+        }
+    }
+
     fn tell_of_sent_blocks(&mut self) {
         while let Some((block, outcome)) =
             self.leaving.next_outcome(self.now, &self.protocol, &self.host)
