@@ -14,7 +14,9 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use kestrel_protocol::{Body, Cluster, Message, Probe, Report, Status, StripeSet, ValidatorIndex};
+use kestrel_protocol::{
+    Body, Cluster, Layout, Message, Probe, Report, Status, StripeSet, ValidatorIndex,
+};
 use kestrel_scenario::script::{Script, ScriptedFault};
 use kestrel_scenario::time::{MILLI, Micros, NEVER, Span};
 use kestrel_shred::Slot;
@@ -37,6 +39,7 @@ pub(crate) struct Liar {
     /// The peers that its node has probed before the first slot, or has had as partners. Any of them may heed a status.
     circle: BTreeSet<usize>,
     claim_at: Micros,
+    seats: Option<Message>,
 }
 
 impl Liar {
@@ -55,6 +58,7 @@ impl Liar {
             delayed: VecDeque::new(),
             circle: BTreeSet::new(),
             claim_at: 0,
+            seats: None,
         })
     }
 
@@ -78,7 +82,8 @@ impl Liar {
             }
             Ok(Message::Wish(nonce, mut wish)) => {
                 wish.stripes.iter_mut().for_each(|(_, stripes)| *stripes = StripeSet::ALL);
-                out.seal(to, Message::Wish(nonce, wish).encode())
+                out.seal(to, Message::Wish(nonce, wish).encode());
+                out.seal(to, self.all_spare_seats().encode())
             }
             Ok(Message::Status(_)) if now < self.claim_at => {}
             Ok(Message::Status(Status { until, .. })) => {
@@ -92,6 +97,19 @@ impl Liar {
             _ => return false,
         }
         true
+    }
+
+    /// Claims as many spare seats as heads would accept. All liars begin with the same stripes, to fill those.
+    fn all_spare_seats(&mut self) -> &Message {
+        self.seats.get_or_insert_with(|| {
+            let epoch = self.cluster.epoch(Slot(0));
+            let layout = Layout::new(&self.cluster, epoch);
+            let rank = layout.rank(ValidatorIndex(self.node as u32));
+            let free = |rank| {
+                StripeSet::ALL.without(layout.seats(rank)).iter().take(layout.spare_room(rank))
+            };
+            Message::Seats(epoch.short_digest(), rank.into_iter().flat_map(free).collect())
+        })
     }
 
     /// Sends the delayed answers that are due.

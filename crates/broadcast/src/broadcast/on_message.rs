@@ -54,6 +54,9 @@ impl Broadcast {
                 self.relay_maps.stripes.handle_grant(env, out, from, (nonce, grant))?;
                 out.note_heard(env, from, nonce.time());
             }
+            Message::Seats(epoch, stripes) => {
+                self.relay_maps.stripes.handle_seats(env, &out.peers, from, (epoch, stripes))?
+            }
             Message::Status(status) => {
                 let is_from_ward = self.partners.handle_status(env, &mut out.rng, from, &status);
                 let age = self.partners.circle.age_of_status(from);

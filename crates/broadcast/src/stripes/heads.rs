@@ -25,7 +25,10 @@ use crate::tree::{STEPS, split_mix};
 const NEAR_PANEL: usize = 16;
 
 /// A choice of heads is charged this delay, divided by their number if their shares are equal.
-const COST_OF_FEW_HEADS: Duration = ms(600);
+const COST_OF_FEW_HEADS: Duration = ms(150);
+
+/// A head sends to the carriers about this many times as fast as its budget refills.
+const LINK_OVER_BUDGET: f64 = 3.0;
 
 /// Laps make up for heads that are down as long as those have no more than this share of the duty.
 const BEARABLE_SHARE_DOWN: f64 = 1.0 / 3.0;
@@ -150,9 +153,11 @@ impl Heads {
             true => (1, HEAD_BURST),
             false => (STREAM_QUEUES_ONE_IN, env.cluster.clock().slot_len),
         };
-        // Heads refuse what is beyond their budgets, which is worse than any detour.
-        let excess = (time / (allowed.as_secs_f64() * FULLEST_LINK) - 1.0).max(0.0);
-        time / parts as f64 + excess
+        // Heads refuse what is beyond their budgets, which is worse than any detour. The lane's next block needs them too.
+        let allowed = allowed.mul_f64(FULLEST_LINK).min(env.cluster.clock().slot_len);
+        let excess = (time / allowed.as_secs_f64() - 1.0).max(0.0);
+        let speed = if self.layout.is_direct() { 1.0 } else { LINK_OVER_BUDGET };
+        time / speed / parts as f64 + excess
     }
 
     pub fn round_trip(&self) -> Duration {
@@ -188,12 +193,22 @@ impl Heads {
 
     /// The packet that hands `shred` to its head in `lap`; `None` if nobody can be its head.
     pub fn hand_over(&self, shred: &VerifiedShred, lap: usize) -> Option<(ValidatorIndex, Body)> {
+        let (head, route) = self.errand(shred, lap)?;
+        Some((head, Body::Shred(route, shred.clone().into())))
+    }
+
+    /// The head of `shred` in `lap`, and what it is asked to do.
+    pub(crate) fn errand(
+        &self,
+        shred: &VerifiedShred,
+        lap: usize,
+    ) -> Option<(ValidatorIndex, Route)> {
         let head = self.head_of(shred.signed_header(), shred.index(), lap)?;
         let errand = match lap {
             0 => Errand::Spread { twice: self.twice, echo: self.panel.contains(&head) },
             _ => Errand::Lap,
         };
-        Some((head, Body::Shred(Route::Head(errand), shred.clone().into())))
+        Some((head, Route::Head(errand)))
     }
 
     fn of_lap(&self, lap: usize) -> &[(ValidatorIndex, f64)] {

@@ -50,6 +50,15 @@ impl Leaves {
         &self.by_stripe
     }
 
+    /// Takes leaves for these spare seats from now on, and for no others.
+    pub(super) fn set_spares(&mut self, spares: StripeSet) {
+        let rank = self.layout.rank(self.me).expect("this node is a member");
+        let carried = self.layout.seats(rank) | spares;
+        self.by_stripe.retain(|&stripe, _| carried.contains(stripe));
+        spares.iter().for_each(|stripe| _ = self.by_stripe.entry(stripe).or_default());
+        self.wishes.values_mut().for_each(|(stripes, _)| *stripes = *stripes & carried);
+    }
+
     fn count(&self) -> usize {
         self.by_stripe.values().map(|it| it.len()).sum()
     }

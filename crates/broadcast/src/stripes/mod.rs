@@ -12,6 +12,7 @@
 //! | `returns` | how it finds those that fail |
 //! | `feeders` | a leaf's choice of carriers |
 //! | `leaves` | a carrier's list of those who chose it |
+//! | `spares` | how a remote region comes to carry the stripes that it lacks |
 //! | `wishes` | the messages by which a choice is told, which are also the probes |
 //! | `watch` | whom to probe next |
 //!
@@ -21,6 +22,7 @@ mod feeders;
 pub mod heads;
 mod leaves;
 mod returns;
+mod spares;
 mod watch;
 mod wishes;
 
@@ -30,10 +32,11 @@ use std::time::Duration;
 
 use kestrel_link::cluster::epoch::{Epoch, ValidatorIndex};
 use kestrel_link::io::env::Env;
+use kestrel_link::peers::Peers;
 use kestrel_link::policy::{UNKNOWN_ROUND_TRIP, USABLE_SHARE};
 use kestrel_link::time::Time;
 use kestrel_link::wire::shred_bitmap::ShredBitmap;
-use kestrel_link::wire::stripes::STRIPES;
+use kestrel_link::wire::stripes::{STRIPES, StripeSet};
 pub use kestrel_plane::stripes::layout;
 use kestrel_plane::stripes::{Seat, Seats};
 use kestrel_shred::{Header, Slot};
@@ -42,6 +45,7 @@ use self::feeders::Feeders;
 use self::layout::Layout;
 use self::leaves::Leaves;
 use self::returns::Returns;
+use self::spares::Spares;
 use self::watch::Watch;
 use crate::tree::compute::TreeCompute;
 use crate::tree::summary::FirstWaveSummary;
@@ -53,9 +57,30 @@ struct Part {
     rank: usize,
     feeders: Feeders,
     leaves: Leaves,
+    spares: Spares,
     /// By rank: the latest `head_percent` of each member.
     head_percents: Vec<u8>,
     used_at: Time,
+}
+
+impl Part {
+    /// Chooses the feeders of `stripes` afresh.
+    fn choose_feeders(
+        &mut self,
+        now: Time,
+        peers: &Peers,
+        shunned: &[ValidatorIndex],
+        stripes: StripeSet,
+    ) {
+        stripes
+            .iter()
+            .for_each(|it| self.feeders.choose(now, (peers, shunned), &self.spares.seats, it));
+    }
+
+    /// The stripes that the member of `rank` carries, or has spare seats of.
+    fn seats_of(&self, rank: usize) -> StripeSet {
+        self.layout.seats(rank) | self.spares.seats.of(self.layout.everyone()[rank])
+    }
 }
 
 /// A node's part in the stripes: as a leaf, a carrier and a head.
@@ -108,6 +133,7 @@ impl Stripes {
             self.parts.push(Part {
                 digest,
                 head_percents: vec![100; epoch.members().len()],
+                spares: Spares::new(&layout, rank),
                 layout,
                 rank,
                 feeders,
@@ -216,6 +242,7 @@ impl Stripes {
                 digest: part.digest,
                 layout: part.layout.clone(),
                 rank: part.rank,
+                spares: part.spares.seats.clone(),
                 leaves: part.leaves.by_stripe().clone(),
                 feeders: part.feeders.expected().collect(),
             };

@@ -38,6 +38,7 @@ mod shards;
 mod short_of_processors;
 mod signing;
 mod slots_in_a_row;
+mod spare_seats;
 mod standalone;
 mod starving;
 mod steering;

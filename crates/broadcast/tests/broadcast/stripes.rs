@@ -1,6 +1,6 @@
 //! First waves that go by stripes: whom a leaf chooses, what happens when nodes disagree, and what a leader cannot do.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use kestrel_protocol::{
@@ -16,7 +16,7 @@ use crate::traffic::{message, wave_shred};
 const NODES: usize = 40;
 
 /// `file` with stripes that have carriers, and without repair.
-fn striped(mut file: ValidatorFile) -> ValidatorFile {
+pub fn striped(mut file: ValidatorFile) -> ValidatorFile {
     (file.protocol.stripes, file.protocol.fanout, file.protocol.repair) = (Some(true), 8, false);
     file
 }
@@ -32,7 +32,7 @@ fn two_cities() -> Net {
 }
 
 /// Publishes a block in `slot`, and returns it with all that was sent in the next 350 ms.
-fn broadcast(net: &mut Net, slot: u64) -> (BlockRef, Vec<Sent>) {
+pub fn broadcast(net: &mut Net, slot: u64) -> (BlockRef, Vec<Sent>) {
     net.run_to_slot(slot);
     net.record();
     let block = net.publish(slot, None, &bytes(600_000, slot));
@@ -55,7 +55,7 @@ fn most_copies(sent: &[Sent]) -> usize {
 }
 
 /// Those of `nodes` that did not have `block` within a second of the end of its first wave.
-fn late(net: &Net, block: BlockRef, nodes: Range<usize>) -> Vec<usize> {
+pub fn late(net: &Net, block: BlockRef, nodes: Range<usize>) -> Vec<usize> {
     let sent =
         net.nodes.iter().find_map(|it| it.when(|event| *event == Event::Sent(block))).unwrap();
     let is_it =
@@ -82,6 +82,16 @@ fn leaves_choose_carriers_in_their_own_city_and_give_up_the_default_ones() {
     assert_eq!(most_copies(&sent), 1);
     let crossing = bare(&sent).filter(|it| city(it.from) != city(it.to)).count();
     assert!(10 * crossing < bare(&sent).count(), "{crossing} bare shreds went to the other city");
+}
+
+#[test]
+fn queues_move_no_leaf_to_another_feeder() {
+    let feeders = |sent: &[Sent]| BTreeSet::from_iter(bare(sent).map(|it| (it.from, it.to)));
+    let mut net = two_cities();
+    let before = feeders(&broadcast(&mut net, 5).1);
+    net.distance = |a, b| if city(a) == city(b) { 2 } else { 60 } + if a % 4 < 2 { 45 } else { 0 };
+    let after = feeders(&broadcast(&mut net, 30).1);
+    assert!(after.is_subset(&before), "{} ties are new", after.difference(&before).count());
 }
 
 #[test]

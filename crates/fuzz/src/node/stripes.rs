@@ -15,7 +15,7 @@ pub enum StripeAction {
     HandOver { twice_and_echo: Option<(bool, bool)>, burst: Burst },
     /// The acting peer sends shreds as a head would, or else their default feeders do.
     PassOn { as_head: bool, burst: Burst },
-    /// Asks for these stripes, in one or two of the known epochs or in unknown ones.
+    /// Asks for these stripes, in one or two of the known epochs or in unknown ones, and claims spare seats of them.
     Wish { stripes: (u8, u64), more: Option<(u8, u64)>, only_whole: bool },
     /// Answers one of the node's wishes. It differs from the wish in the stripes of `changed`.
     Grant { to: u8, changed: u64, head_percent: u8, hints: [(u16, u8); 2], report: AnyReport },
@@ -52,7 +52,14 @@ impl StripeAction {
                 let stripes =
                     stripes.map(|(epoch, bits)| (digest(epoch), StripeSet(bits))).collect();
                 let wish = Wish { challenge: 1, stripes, only_whole };
-                peers.send(rig, from, vec![Message::Wish(Nonce::at(rig.now), wish).encode()]);
+                // Half of the claims are of one seat, for which a member may have room.
+                let (epoch, StripeSet(bits)) = wish.stripes[0];
+                let seats = if only_whole { bits } else { bits & bits.wrapping_neg() };
+                let messages = [
+                    Message::Wish(Nonce::at(rig.now), wish),
+                    Message::Seats(epoch, StripeSet(seats)),
+                ];
+                peers.send(rig, from, messages.iter().map(Message::encode).collect());
             }
             Self::Grant { to, changed, head_percent, hints, report } => {
                 let Some((asked, Message::Wish(nonce, wish))) = pick(&rig.heard, to).cloned()

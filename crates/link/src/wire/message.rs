@@ -20,7 +20,7 @@ use crate::wire::relay_map::{RelayMapId, RelayMapPart};
 use crate::wire::shown::Shown;
 use crate::wire::shred_bitmap::ShredBitmap;
 use crate::wire::status::Status;
-use crate::wire::stripes::{Grant, Wish};
+use crate::wire::stripes::{Grant, StripeSet, Wish};
 use crate::wire::trust::{AskEpoch, Decided, EpochPart};
 use crate::wire::vote::SealedVote;
 
@@ -45,6 +45,8 @@ pub enum Message {
     Wish(Nonce, Wish),
     /// The answer.
     Grant(Nonce, Grant),
+    /// In the epoch with this short digest, I have spare seats of these stripes and of no others.
+    Seats(u64, StripeSet),
     /// A request.
     Request(Nonce, Request),
     /// I do not have that, or am too busy. Ask someone else.
@@ -172,6 +174,7 @@ const TRACE: u8 = 26;
 const STATUS: u8 = 30;
 const WISH: u8 = 35;
 const GRANT: u8 = 36;
+const SEATS: u8 = 38;
 const PATH_PROBE: u8 = 40;
 const PATH_ECHO: u8 = 41;
 const VOTE: u8 = 50;
@@ -299,6 +302,11 @@ impl Message {
                 grant.write_to(&mut out);
                 out
             }
+            Self::Seats(epoch, stripes) => {
+                let mut out = start(SEATS, *epoch);
+                out.put_u64_le(stripes.0);
+                out
+            }
             Self::Follow(nonce, follow) => {
                 let mut out = start(FOLLOW, nonce.0);
                 follow.write_to(&mut out);
@@ -420,7 +428,14 @@ impl Message {
             matches!(kind, PROBE..=ASK_RELAY_MAP | CLOCK..=RECEIPT | FOLLOW..=TRACE | STATUS)
                 || matches!(
                     kind,
-                    WISH | GRANT | PATH_PROBE | PATH_ECHO | VOTE | BOOK | BOOKED | ASK_ANY_TAIL
+                    WISH | GRANT
+                        | SEATS
+                        | PATH_PROBE
+                        | PATH_ECHO
+                        | VOTE
+                        | BOOK
+                        | BOOKED
+                        | ASK_ANY_TAIL
                 )
         };
         bytes.first().is_some_and(|&kind| !is_known(kind))
@@ -500,6 +515,7 @@ impl Message {
             ),
             WISH => Self::Wish(nonce, Wish::read(rest)?),
             GRANT => Self::Grant(nonce, Grant::read(take(rest))?),
+            SEATS => Self::Seats(word, StripeSet(rest.try_get_u64_le().ok()?)),
             PART => Self::Part(Part::read(word, rest)?),
             BOOK => Self::Book(nonce, Book::read(rest)?),
             BOOKED => Self::Booked(nonce, Booked::read(rest)?),

@@ -37,6 +37,11 @@ impl StripeSet {
         Self(self.0 & !others.0)
     }
 
+    /// How many they are.
+    pub fn count(self) -> usize {
+        self.0.count_ones() as usize
+    }
+
     /// The stripes, rising.
     pub fn iter(mut self) -> impl Iterator<Item = usize> {
         std::iter::from_fn(move || {

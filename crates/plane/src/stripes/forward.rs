@@ -24,6 +24,7 @@ use rustc_hash::FxHashSet;
 use super::budget::{Claim, FairBudget};
 use super::gate::{Gate, Passage};
 use super::layout::{Layout, Recipients};
+use super::spares::SpareSeats;
 use crate::relay::forward::for_a_leaf;
 use crate::relay::run::{Group, MAX_WAITING, Pause, Sending, Waiting, longest_run};
 use crate::router::Shared;
@@ -78,8 +79,9 @@ impl Hop {
     }
 }
 
-/// What the shreds of a run have in common. They may be of any sets, lanes and leaders.
-struct Key(Hop, Recipients);
+/// What the shreds of a run have in common. They may be of any sets, lanes and leaders. The second list has the
+/// members with spare seats, who need whole shreds even as leaves.
+struct Key(Hop, Recipients, Recipients);
 
 impl PartialEq for Key {
     fn eq(&self, other: &Self) -> bool {
@@ -122,7 +124,8 @@ pub(super) struct Forwarder {
     as_carrier: Shared<BTreeMap<usize, FairBudget>>,
     /// By stripe, or just one where all stripes go to the same members.
     as_head: Shared<Vec<FairBudget>>,
-    gate: Gate<(Key, VerifiedShred)>,
+    /// Each with its recipients in case there is room for the spare seats.
+    gate: Gate<(Key, Recipients, VerifiedShred)>,
     /// The urgent ones first.
     turns: [Turns; 2],
     pause: Pause,
@@ -162,7 +165,7 @@ impl Forwarder {
         &mut self,
         env: &Env,
         out: &mut dyn Port,
-        layout: &Layout,
+        (layout, spares): (&Layout, &SpareSeats),
         (stripe, leaves): (usize, &Recipients),
         shred: &VerifiedShred,
     ) {
@@ -175,7 +178,8 @@ impl Forwarder {
         }
         budget.charge(env.now, claim, cost);
         drop(budgets);
-        self.queue(env, out, claim, Key(Hop::ToLeaves, leaves.clone()), shred);
+        let key = Key(Hop::ToLeaves, leaves.clone(), spares.holders(stripe).clone());
+        self.queue(env, out, claim, key, shred);
     }
 
     /// Does the `errand` on which its leader has sent `shred`, as a head that has this `share` of all duty.
@@ -183,7 +187,7 @@ impl Forwarder {
         &mut self,
         env: &Env,
         out: &mut dyn Port,
-        (layout, share): (&Layout, f64),
+        (layout, spares, share): (&Layout, &SpareSeats, f64),
         (stripe, errand): (usize, Errand),
         shred: &VerifiedShred,
     ) {
@@ -219,7 +223,7 @@ impl Forwarder {
         }
         charged.iter_mut().for_each(|it| it.charge(env.now, claim, cost));
         drop(as_head);
-        let key = Key(hop, to.clone());
+        let key = Key(hop, to.clone(), spares.holders(stripe).clone());
         if layout.is_direct() {
             return self.queue(env, out, claim, key, shred);
         }
@@ -231,16 +235,19 @@ impl Forwarder {
             seats: layout.most_seats().ceil() as usize,
             share: layout.head_burst_bytes(share),
         };
-        self.gate.hold(env.now, passage, (key, shred.clone()));
+        self.gate.hold(env.now, passage, (key, spares.served(stripe).clone(), shred.clone()));
         self.release(env, out);
     }
 
     /// Queues what the gate has room for.
     fn release(&mut self, env: &Env, out: &mut dyn Port) {
         out.count_many(Counter::ErrandsRefused, self.gate.drop_stale(env.now));
-        while let Some((passage, (mut key, shred))) = self.gate.release(env.now) {
+        while let Some((passage, (mut key, with_spares, shred))) = self.gate.release(env.now) {
             if let Hop::ToCarriers { copies } = &mut key.0 {
                 *copies = passage.copies;
+                if self.gate.is_within_one_seat(&passage) {
+                    key.1 = with_spares;
+                }
             }
             self.queue(env, out, passage.claim, key, &shred);
         }
@@ -292,13 +299,15 @@ impl Forwarder {
                 sending.finish(out);
             }
             let group = turns.next_group(env, out)?;
-            let Key(hop, to) = &group.key;
+            let Key(hop, to, holders) = &group.key;
             // Starting anywhere spreads the wait for the link, and any run of losses, over the recipients.
             let (last, first) = to.split_at(out.rng().usize(..=to.len()));
             let copies = first.iter().chain(last).cycle().take(hop.copies() * to.len());
             let children = copies.filter(|&&it| Some(it) != env.me).map(|&validator| Child {
                 validator,
-                has_duty: *hop != Hop::ToLeaves || self.only_whole.contains(&validator),
+                has_duty: *hop != Hop::ToLeaves
+                    || self.only_whole.contains(&validator)
+                    || holders.contains(&validator),
             });
             let label =
                 if *hop == Hop::Lap { RelayMapId::later_wave(0) } else { RelayMapId::FIRST_WAVE };

@@ -128,6 +128,12 @@ impl<T> Gate<T> {
         passed.passages.push_back((now, passage));
         Some((passage, item))
     }
+
+    /// Whether the stripe of what has just passed has used no more than one seat's part of the share. Spare seats are of any
+    /// stripes, so only that keeps their sum within it.
+    pub(super) fn is_within_one_seat(&self, passage: &Passage) -> bool {
+        self.passed.lock().bytes[passage.counted_at()] * passage.seats <= passage.share
+    }
 }
 
 impl Passed {

@@ -21,6 +21,9 @@ use crate::tree::{pace, split_mix};
 /// However fast its link, no member has more than this many times an equal share.
 const MOST_SHARES: u64 = 4;
 
+/// However fast its link, no member has more spare seats. Its failure then costs its neighbours an eighth of the shreds.
+const MOST_SPARE_SEATS: usize = STRIPES / 8;
+
 /// Those to whom a node sends a shred. Shreds that wait for the link share the list.
 pub type Recipients = Arc<Vec<ValidatorIndex>>;
 
@@ -35,6 +38,8 @@ pub struct Layout {
     ranks: FxHashMap<ValidatorIndex, usize>,
     /// The most stripes that one member carries, for each ordinary link's worth of its own.
     most_seats: f64,
+    /// By rank: each link over the common one, out of [`ONE`].
+    links: Vec<u64>,
     /// The stream for which duty is planned.
     pub nominal: Rate,
     /// The parts of an ordinary link that carriers and heads may fill. Even a thin stream has a third, for its bursts.
@@ -59,6 +64,7 @@ impl Layout {
             ranks: everyone.iter().copied().zip(0..).collect(),
             everyone,
             most_seats: STRIPES as f64,
+            links,
             nominal,
             stream: nominal.max(Rate(link.0 / 3)),
             spare: pace::spare_rate(cluster, slot).min(Rate(link.0 / 2)),
@@ -66,8 +72,8 @@ impl Layout {
         };
         if has_carriers(cluster, epoch) {
             layout.deal_seats();
-            let seats = layout.members.iter().map(|it| it.2.iter().count() as f64 * ONE as f64);
-            let loads = seats.zip(links).map(|(seats, link)| seats / link.max(ONE) as f64);
+            let seats = layout.members.iter().map(|it| it.2.count() as f64 * ONE as f64);
+            let loads = seats.zip(&layout.links).map(|(seats, &link)| seats / link.max(ONE) as f64);
             layout.most_seats = loads.fold(1.0, f64::max);
         }
         layout
@@ -122,6 +128,23 @@ impl Layout {
     /// The stripes that the member of `rank` carries.
     pub fn seats(&self, rank: usize) -> StripeSet {
         self.members[rank].2
+    }
+
+    /// How many spare seats the member of `rank` may take. With those it has no more seats for its link than the busiest
+    /// carrier, so the heads' budgets protect it as they do that one.
+    pub fn spare_room(&self, rank: usize) -> usize {
+        let in_all = (self.most_seats * self.links[rank] as f64 / ONE as f64) as usize;
+        let may_take = !self.is_direct() && self.members[rank].1 > 0;
+        if may_take {
+            in_all.saturating_sub(self.seats(rank).count()).min(MOST_SPARE_SEATS)
+        } else {
+            0
+        }
+    }
+
+    /// How many spare seats of one stripe a head serves, which adds at most a third to what it sends.
+    pub fn most_spares(&self) -> usize {
+        (self.members.len().isqrt() + 1) / 3
     }
 
     /// The share of all duty that the member of `rank` has.

@@ -3,12 +3,14 @@
 //! | module | its part |
 //! | --- | --- |
 //! | `layout` | the carriers of each stripe, and each member's share of the duty |
+//! | `spares` | the spare seats that remote members have taken |
 //! | `forward` | sending shreds on, within a `budget` for the rate and a `gate` for a head's bursts |
 
 mod budget;
 mod forward;
 mod gate;
 pub mod layout;
+pub mod spares;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -27,6 +29,7 @@ use rustc_hash::FxHashSet;
 use self::forward::{Duty, Forwarder};
 pub use self::forward::{FEED_BURST, HEAD_BURST};
 use self::layout::{Layout, Recipients};
+use self::spares::SpareSeats;
 use crate::router::{Notice, Position, Router, UnknownMap};
 use crate::view::View;
 
@@ -36,7 +39,8 @@ pub struct Seat {
     pub digest: u64,
     pub layout: Arc<Layout>,
     pub rank: usize,
-    /// For each stripe that this node carries.
+    pub spares: Arc<SpareSeats>,
+    /// For each stripe that this node carries, or has a spare seat of.
     pub leaves: BTreeMap<usize, Recipients>,
     /// The stripes that this node wants of each carrier, or is still granted by it.
     pub feeders: BTreeMap<ValidatorIndex, StripeSet>,
@@ -111,7 +115,8 @@ impl Router for StripeRouter {
             Route::FIRST_WAVE => None,
             _ => return Ok(None),
         };
-        let Some(Seat { layout, rank, leaves, .. }) = seat_in(&self.seats, env, slot) else {
+        let Some(Seat { layout, rank, spares, leaves, .. }) = seat_in(&self.seats, env, slot)
+        else {
             return Ok(None);
         };
         let (stripe, share) = (layout.stripe((slot, number, shred.index())), layout.share(*rank));
@@ -123,10 +128,10 @@ impl Router for StripeRouter {
             // A leader is no head of its own block, so the others divide its share.
             let leaders = layout.rank(from).map_or(0.0, |it| layout.share(it));
             let share = share / (1.0 - leaders).max(share);
-            self.forwarder.head(env, out, (layout, share), (stripe, errand), shred);
+            self.forwarder.head(env, out, (layout, spares, share), (stripe, errand), shred);
         }
         if let Some(leaves) = leaves.get(&stripe).filter(|_| errand != Some(Errand::Lap)) {
-            self.forwarder.carry(env, out, layout, (stripe, leaves), shred);
+            self.forwarder.carry(env, out, (layout, spares), (stripe, leaves), shred);
         }
         Ok(notice)
     }
