@@ -153,6 +153,7 @@ def test_messages_match():
         "path_echo_of_40_bytes": (wire.PATH_ECHO, NONCE, wire.u64(7) + bytes(5)),
         "vote_to_all_of_topic_7_from_process_10_under_a_pair_key_of_sixes": (wire.VOTE, NONCE, wire.u64(9) + vote),
         "last_part_of_1025_times_8_with_2_to_spare": (wire.PART, NONCE, wire.parts(b"\10" * 1025, 2)[-1]),
+        "spare_seats_of_stripes_0_and_9": (38, NONCE, wire.u64(0x201)),
         "book_slots_3_and_5_in_term_2": (60, NONCE, wire.u64(2) + CHALLENGE + wire.u64(3, 5)),
         "booked_the_first_and_refused_the_second": (61, NONCE, CHALLENGE + wire.u64(1, 2)),
         "trace_after_2_hops": (26, NONCE, CHALLENGE + b"\2"),

@@ -32,7 +32,13 @@ pub(crate) fn frame_richest(
     let assign = |rank| Assignment::new(Some(0), rank < relays, rank >= relays);
     let shreds_per_set = cluster.settings().coding.full().total() as u16;
     let map = RelayMap {
-        shape: WaveShape { relays: 1, shreds_per_set, twice_to_relays: true, ignores_stake: true },
+        shape: WaveShape {
+            relays: 1,
+            shreds_per_set,
+            twice_to_relays: true,
+            ignores_stake: true,
+            has_bands: false,
+        },
         members: (0..epoch.members().len()).map(assign).collect(),
     };
     let parts = map.sign(cluster.id(), key, slot, id);

@@ -27,6 +27,10 @@ class Shape:
     def ignores_stake(self):
         return bool(self.flags & 2)
 
+    @property
+    def has_bands(self):
+        return bool(self.flags & 4)
+
     def certain(self, rules, k, r, number=0):
         """How many shreds of a set, from index 0, a first wave sends for certain."""
         full = rules.coding[0]

@@ -51,7 +51,8 @@ class Trees:
 
     def tree(self, number, index):
         group = number if self.map.id > 1 else number // self._rules.protocol["sets_per_tree"]
-        draw = [(_mix(self._seed, 3 * group + c) + index * _STEPS[c]) % _WORD for c in range(3)]
+        band = index // 2 + 8 if self.map.shape.has_bands and index >= 16 else index
+        draw = [(_mix(self._seed, 3 * group + c) + band * _STEPS[c]) % _WORD for c in range(3)]
         drawn = _holder(self._order, self.duty.head_chance, draw[0] >> 32)
         head = self.leader if drawn is None else drawn
         parents, with_duty = [None] * len(self._rules.members), set()

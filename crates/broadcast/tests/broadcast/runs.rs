@@ -63,12 +63,27 @@ fn a_streamed_block_travels_in_runs_and_ends_no_later_for_that() {
 
 // Bug 1741.
 #[test]
-#[should_panic(expected = "mean runs of")]
 fn the_runs_of_a_streamed_block_are_a_fifth_longer_than_by_chance() {
     for sets in [62, 30] {
         let (single, run) = (streamed(1, sets).0, streamed(16, sets).0);
         assert!(run > 1.2 * single, "mean runs of {single} and {run}");
     }
+}
+
+#[test]
+fn two_neighbouring_indices_share_a_way_but_those_of_a_small_set_do_not() {
+    let mut net = Net::new(relayed(10_000));
+    net.record();
+    net.publish(2, None, &bytes(SET - 1, 1));
+    net.run(100);
+    let from_leader = net.recorded().into_iter().filter(|it| it.from == 0);
+    let heads = BTreeMap::from_iter(
+        from_leader.filter_map(|it| Some((first_wave_shred(&it.body)?.index, it.to))),
+    );
+    let shared = |indices: std::ops::Range<u8>| {
+        indices.step_by(2).filter(|it| heads[it] == heads[&(it + 1)]).count()
+    };
+    assert_eq!((shared(0..16), shared(16..128)), (0, 56));
 }
 
 #[test]

@@ -37,12 +37,13 @@ fn any_validators(most: usize) -> impl Strategy<Value = (Vec<u64>, Vec<u32>)> {
 /// Any map for `members`: with one zone or many, and with nobody, a few or everybody in each role.
 fn any_map(members: usize) -> impl Strategy<Value = RelayMap> {
     let relays = prop_oneof![0..3u16, 0..40u16, any::<u16>()];
-    let shape = (relays, prop_oneof![0..300u16, any::<u16>()], any::<[bool; 2]>()).prop_map(
-        |(relays, shreds_per_set, [twice_to_relays, ignores_stake])| WaveShape {
+    let shape = (relays, prop_oneof![0..300u16, any::<u16>()], any::<[bool; 3]>()).prop_map(
+        |(relays, shreds_per_set, [twice_to_relays, ignores_stake, has_bands])| WaveShape {
             relays,
             shreds_per_set,
             twice_to_relays,
             ignores_stake,
+            has_bands,
         },
     );
     let zones = prop_oneof![1..4usize, 1..=Assignment::ZONES];

@@ -44,6 +44,7 @@ impl From<AnyMap> for RelayMap {
             shreds_per_set: any.shreds_per_set.into(),
             twice_to_relays: any.twice_to_relays,
             ignores_stake: any.ignores_stake,
+            has_bands: any.shreds_per_set % 2 == 1,
         };
         let members = any.members.iter().skip(any.lacks_a_member.into());
         Self { shape, members: members.map(assign).collect() }

@@ -126,20 +126,26 @@ pub struct WaveShape {
     pub twice_to_relays: bool,
     /// Whether duty is shared equally among keys, and not by stake.
     pub ignores_stake: bool,
+    /// Whether two neighbouring indices share a tree, but for the lowest.
+    pub has_bands: bool,
 }
 
 impl WaveShape {
     fn write_to(self, out: &mut Vec<u8>) {
         out.put_u16_le(self.relays);
         out.put_u16_le(self.shreds_per_set);
-        out.put_u8(u8::from(self.twice_to_relays) | u8::from(self.ignores_stake) << 1);
+        out.put_u8(
+            u8::from(self.twice_to_relays)
+                | u8::from(self.ignores_stake) << 1
+                | u8::from(self.has_bands) << 2,
+        );
     }
 
     fn read(rest: &mut &[u8]) -> Option<Self> {
         let (relays, shreds_per_set) = (rest.try_get_u16_le().ok()?, rest.try_get_u16_le().ok()?);
-        let flags = rest.try_get_u8().ok().filter(|&flags| flags < 4)?;
-        let (twice_to_relays, ignores_stake) = (flags & 1 != 0, flags & 2 != 0);
-        Some(Self { relays, shreds_per_set, twice_to_relays, ignores_stake })
+        let flags = rest.try_get_u8().ok().filter(|&flags| flags < 8)?;
+        let [twice_to_relays, ignores_stake, has_bands] = [1, 2, 4].map(|bit| flags & bit != 0);
+        Some(Self { relays, shreds_per_set, twice_to_relays, ignores_stake, has_bands })
     }
 }
 

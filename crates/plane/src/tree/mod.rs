@@ -19,9 +19,13 @@ use kestrel_shred::{Header, Slot};
 
 use self::duty::{Duty, ONE, Zone};
 
-/// Steps, from one index to the next, of the head's point, the relays' offset and the leaves'
+/// Steps, from one band to the next, of the head's point, the relays' offset and the leaves'
 /// rotation. They spread a set's trees evenly, so no node gets a run of them by chance.
 pub const STEPS: [u64; 3] = [0x9e37_79b9_7f4a_7c15, 0x6a09_e667_f3bc_c909, 0xbb67_ae85_84ca_a73b];
+
+/// From this index on, two neighbouring indices may share a tree, as a *band*. That doubles what a relay can send
+/// at once. A small set ends below it, and needs a way of its own for each of its few shreds.
+const FIRST_BANDED_INDEX: u8 = 16;
 
 /// The map with id [`RelayMapId::DEFAULT`]: one zone, in which every member may do any duty, and
 /// every shred is sent.
@@ -236,15 +240,24 @@ impl WaveTrees {
     /// A node with duty has the same children for all the shreds with one key. Without leaves, that is all shreds.
     pub fn children_key(&self, number: u16, index: u8) -> Option<(u16, u8)> {
         let has_leaves = self.zones.iter().any(|zone| zone.size.leaves() > 0);
-        has_leaves.then_some((number / self.sets_per_tree, index))
+        has_leaves.then(|| self.tree_key(number, index))
+    }
+
+    /// The group of set `number`, and the band of `index`. Shreds share a tree if they have both in common.
+    pub fn tree_key(&self, number: u16, index: u8) -> (u16, u8) {
+        let is_banded = self.shape.has_bands && index >= FIRST_BANDED_INDEX;
+        (
+            number / self.sets_per_tree,
+            if is_banded { index / 2 + FIRST_BANDED_INDEX / 2 } else { index },
+        )
     }
 
     /// The tree of the shred at `index` in set `number`.
     pub fn tree(&self, number: u16, index: u8) -> Tree<'_> {
-        let group = u64::from(number / self.sets_per_tree);
+        let (group, band) = self.tree_key(number, index);
         let draw = |which: usize| {
-            let start = split_mix(self.seed, 3 * group + which as u64);
-            start.wrapping_add(STEPS[which].wrapping_mul(index.into()))
+            let start = split_mix(self.seed, 3 * u64::from(group) + which as u64);
+            start.wrapping_add(STEPS[which].wrapping_mul(band.into()))
         };
         Tree { wave: self, head_point: draw(0) >> 32, offset: draw(1) >> 32, rotation: draw(2) }
     }

@@ -123,6 +123,8 @@ impl FirstWavePlan {
             shreds_per_set: shreds_per_set(has_relays),
             twice_to_relays,
             ignores_stake: false,
+            // The safe gear finds out withholders, for which each must owe each member something in most slots.
+            has_bands: gear == Gear::Lean,
         };
         let assign = |rank: usize| {
             Assignment::new(Some(zones[rank]), budgets[rank] > 0, budgets[rank] > 0)

@@ -117,11 +117,10 @@ impl Wave {
     fn send_row(&mut self, env: &Env, out: &mut Outputs) {
         let Some(batch) = self.batches.front_mut() else { return };
         let row = batch.sent % batch.rows;
-        for run in batch.runs.iter().filter(|run| row < run.count) {
-            let shred =
-                run.set.shared_shred(((run.first + row) % run.set.header().shape.total()) as u8);
-            self.routes.start(env, self.id, &shred, |head, body| out.send(env, head, body));
-        }
+        let shreds = batch.runs.iter().filter(|run| row < run.count).map(|run| {
+            run.set.shared_shred(((run.first + row) % run.set.header().shape.total()) as u8)
+        });
+        self.routes.send(env, out, self.id, shreds);
         batch.sent += 1;
     }
 }

@@ -168,7 +168,7 @@ impl FirstWave {
 
     /// Sends one more shred at once, the way that the wave's own went.
     pub(super) fn top_up(&self, env: &Env, out: &mut Outputs, shred: &VerifiedShred) {
-        self.wave.routes.start(env, self.wave.id, shred, |head, body| out.send(env, head, body));
+        self.wave.routes.send(env, out, self.wave.id, std::iter::once(shred.clone()));
     }
 
     /// Whether signed sets are still leaving.

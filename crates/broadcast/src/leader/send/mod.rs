@@ -7,4 +7,5 @@ pub(super) mod first_wave;
 pub(super) mod hold;
 pub(super) mod laps;
 mod routes;
+mod row;
 pub(super) mod served_first;
