@@ -110,6 +110,11 @@ bugs *args:
     [ -n "${KESTREL:-}" ] || cargo build --release --locked --bin kestrel
     KESTREL=${KESTREL:-$PWD/target/release/kestrel} "$(.ci/python audit)" -B -m pytest tests/bugs "$@"
 
+# Build a later release with one more frame, upgrade four nodes to it one by one, and turn the frame on by an epoch.
+later-release:
+    [ -n "${KESTREL:-}" ] || cargo build --release --locked --bin kestrel
+    tests/later-release/run
+
 # Run four nodes on one archive, with kills: half an hour by default. Needs Python. See `--help`.
 history *args:
     tests/history/run "$@"

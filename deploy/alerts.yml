@@ -143,7 +143,7 @@ groups:
         expr: kestrel_narrow_paths > 0
         for: 2m
         labels: { severity: warning }
-        annotations: { summary: "A path loses full-size datagrams, such as shreds. `kestrel status` says whose MTU to raise." }
+        annotations: { summary: "A path has an MTU under 1,280, and loses shreds. `kestrel status` says whose MTU to raise." }
       - alert: KestrelDiskSlow
         expr: histogram_quantile(0.99, rate(kestrel_disk_sync_seconds_bucket[5m])) > 0.1
         for: 5m

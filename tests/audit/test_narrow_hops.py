@@ -1,4 +1,4 @@
-"""A hop that loses long packets is named by the doctor, the status, the log and the metrics."""
+"""A hop that loses long packets is fitted, or else named by the doctor, the status, the log and the metrics."""
 
 import json
 import subprocess
@@ -21,26 +21,32 @@ def drop(host, *matches, hook="prerouting"):
     )
 
 
-def black_hole_inwards(cluster):
-    drop(cluster.router, "ip daddr 10.0.3.2 ip length > 1420")
+def black_hole_inwards(cluster, mtu):
+    drop(cluster.router, f"ip daddr 10.0.3.2 ip length > {mtu}")
 
 
-def black_hole_outwards(cluster):
-    drop(cluster.router, "ip saddr 10.0.3.2 ip length > 1459")
+def black_hole_outwards(cluster, mtu):
+    drop(cluster.router, f"ip saddr 10.0.3.2 ip length > {mtu}")
 
 
-def tunnel(cluster):
-    cluster.router.shell("ip route replace 10.0.3.0/24 dev port3 mtu lock 1420")
+def tunnel(cluster, mtu):
+    cluster.router.shell(f"ip route replace 10.0.3.0/24 dev port3 mtu lock {mtu}")
 
 
-def tunnel_without_icmp(cluster):
-    tunnel(cluster)
+def tunnel_without_icmp(cluster, mtu):
+    tunnel(cluster, mtu)
     drop(cluster.router, "ip protocol icmp", hook="output")
 
 
-def tunnel_without_fragments(cluster):
-    tunnel(cluster)
+def tunnel_without_fragments(cluster, mtu):
+    tunnel(cluster, mtu)
     drop(cluster.hosts[3], "ip frag-off & 0x3fff != 0")
+
+
+def mend(cluster):
+    cluster.router.shell("ip route replace 10.0.3.0/24 dev port3")
+    for host in cluster.router, *cluster.hosts:
+        host.shell("nft flush ruleset", "ip route flush cache")
 
 
 def kestrel(node, *arguments):
@@ -66,10 +72,10 @@ def gauges(cluster, index):
     "narrow",
     [black_hole_inwards, black_hole_outwards, tunnel_without_icmp, tunnel_without_fragments],
 )
-def test_a_hop_that_loses_long_packets_is_named_at_both_ends(make_cluster, narrow):
+def test_a_hop_that_is_too_narrow_for_any_shred_is_named_at_both_ends(make_cluster, narrow):
     cluster = make_cluster([1] * 4, kind=RoutedCluster)
     *others, behind = cluster.nodes
-    narrow(cluster)
+    narrow(cluster, 1259)
     cluster.start(others)
     # A later process takes no wall time as a nonce, so the doctor must learn its clock.
     others[1].restart_on("kept")
@@ -85,11 +91,34 @@ def test_a_hop_that_loses_long_packets_is_named_at_both_ends(make_cluster, narro
     label, text = doctor(others[0])
     assert label == "FAIL" and cluster.address(3) in text and gauges(cluster, 0) == [1, 0]
 
-    cluster.router.shell("ip route replace 10.0.3.0/24 dev port3")
-    for host in cluster.router, *cluster.hosts:
-        host.shell("nft flush ruleset", "ip route flush cache")
+    mend(cluster)
     wait_for(lambda: paths(behind)["wide"] == 3, "node 3 to find its link mended")
     assert doctor(behind)[0] == "ok" and gauges(cluster, 3) == [0, 0]
+
+
+def sizes(node):
+    return json.loads(kestrel(node, "status", "--json"))["sizes"]["paths"]
+
+
+@pytest.mark.parametrize(
+    ("narrow", "wide", "mtu"),
+    [(tunnel, 1500, 1420), (tunnel_without_icmp, 1500, 1280), (black_hole_outwards, 1500, 1460), (tunnel_without_icmp, 9000, 1500)],
+)
+def test_a_path_that_narrows_under_load_is_fitted(make_cluster, narrow, wide, mtu):
+    cluster = make_cluster([1] * 4, kind=RoutedCluster, mtu=wide, leaders=[0, 3]).start()
+    first, behind = cluster.nodes[0], cluster.nodes[3]
+    with Ledger(cluster, 500_000, quorum=3, varied=False) as ledger:
+        wait_for(lambda: sizes(first) == {"8972" if wide == 9000 else "1452": 3}, "the paths to be wide")
+        narrow(cluster, mtu)
+        wait_for(lambda: min(map(int, sizes(first))) <= mtu - 28, "node 0 to lower a path")
+        wait_for(lambda: max(map(int, sizes(behind))) <= mtu - 28, "node 3 to lower every path")
+        ledger.wait_for_progress()
+    with Ledger(cluster, 500_000, quorum=4) as ledger:
+        ledger.wait_for_progress(5)
+    label, text = doctor(behind)
+    assert label == "ok" and "on 3 paths" in text and gauges(cluster, 3) == [0, 0]
+    assert cluster.gauge(0, "kestrel_small_paths") == (mtu < 1500)
+    assert cluster.router.ip_counter("FragCreates") == 0
 
 
 def loss(cluster):

@@ -3,6 +3,7 @@
 import socket
 import struct
 import sys
+from collections import Counter
 
 import pytest
 
@@ -28,21 +29,27 @@ def growth(cluster, *counters):
     return [cluster.nodes[0].counter(name) - count for name, count in zip(counters, before)]
 
 
-def test_no_datagram_is_fragmented_or_refused_at_an_mtu_of_1460(make_cluster):
-    cluster = make_cluster([1] * 4, kind=RoutedCluster, mtu=1460).start()
+@pytest.mark.parametrize("mtus", [[1280] * 4, [1460] * 4, [1500] * 4, [9000] * 4, [9000, 9000, 1500, 1280]], ids=str)
+def test_datagrams_fit_every_interface_and_none_is_fragmented(make_cluster, mtus):
+    cluster = make_cluster([1] * 4, kind=RoutedCluster, mtu=9000)
+    for index, mtu in enumerate(mtus):
+        cluster.router.shell(f"ip link set port{index} mtu {mtu}")
+        cluster.hosts[index].shell(f"ip link set eth0 mtu {mtu}")
+    cluster.start()
+
+    def is_fitted(index):
+        carried = (min(mtus[index], mtu) for peer, mtu in enumerate(mtus) if peer != index)
+        return cluster.nodes[index].status().sizes.paths == Counter(1452 if it == 1500 else it - 28 for it in carried)
+
     with Ledger(cluster, BLOCK_BYTES, quorum=4) as ledger:
+        wait_for(lambda: all(map(is_fitted, range(4))), "every path to have its size")
         ledger.wait_for_progress(8)
     for host in cluster.router, *cluster.hosts:
-        assert host.ip_counter("FragCreates") == host.ip_counter("FragFails") == 0
+        assert host.ip_counter("FragCreates") == 0
+    if len(set(mtus)) == 1:
+        assert all(host.ip_counter("FragFails") == 0 for host in (cluster.router, *cluster.hosts))
     for node in cluster.nodes:
         assert node.counter("gso_refusals") == node.counter("send_errors") == 0
-
-
-def narrow_the_link(cluster):
-    cluster.router.shell("ip link set port3 mtu 1300")
-    # A batch may be fragmented on the way, so only a lone datagram is sure to teach the host the route's MTU.
-    send = "from socket import *; socket(AF_INET, SOCK_DGRAM).sendto"
-    cluster.hosts[0].run(sys.executable, "-c", f"{send}(bytes(1400), ('10.0.3.2', 9))")
 
 
 def forge_an_icmp_message(cluster):
@@ -57,18 +64,14 @@ def forge_an_icmp_message(cluster):
     cluster.hosts[1].run(sys.executable, "-c", f"{send}({message!r}, ('10.0.0.2', 0))")
 
 
-@pytest.mark.parametrize("narrow", [narrow_the_link, forge_an_icmp_message])
-def test_a_narrow_route_stops_offload_only_for_its_peer_and_while_it_lasts(make_cluster, narrow):
+def test_a_forged_icmp_message_changes_nothing(make_cluster):
     cluster = make_cluster([1] * 4, kind=RoutedCluster, leaders=[0]).start()
-    narrow(cluster)
+    forge_an_icmp_message(cluster)
+    assert "mtu 1300" in cluster.hosts[0].run("ip", "route", "get", "10.0.3.2")
     grow(cluster)
     refused, offloaded = growth(cluster, "gso_refusals", "gso_packets")
-    assert refused > 0 and offloaded > 0
-
-    cluster.router.shell("ip link set port3 mtu 1500")
-    cluster.hosts[0].shell("ip route flush cache")
-    refused, offloaded = growth(cluster, "gso_refusals", "gso_packets")
     assert refused == 0 and offloaded > 0
+    assert cluster.nodes[0].status().sizes.paths == {1452: 3} and cluster.hosts[0].ip_counter("FragCreates") == 0
 
 
 def test_an_epoch_that_brings_the_first_ipv6_address_needs_no_restart(make_cluster):

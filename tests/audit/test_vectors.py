@@ -149,8 +149,8 @@ def test_messages_match():
         "follow_with_95_percent": (wire.FOLLOW, NONCE, CHALLENGE + bytes([1, 95])),
         "offer_that_feeds_at_depth_2": (wire.OFFER, NONCE, CHALLENGE + bytes([wire.HELD, 2])),
         "offer_of_nothing": (wire.OFFER, NONCE, CHALLENGE + bytes([wire.FULL, 16])),
-        "path_probe_of_40_bytes": (wire.PATH_PROBE, NONCE, wire.u64(7) + bytes(5)),
-        "path_echo_of_40_bytes": (wire.PATH_ECHO, NONCE, wire.u64(7) + bytes(5)),
+        "path_probe_of_63_bytes_in_a_batch": (wire.PATH_PROBE, NONCE, struct.pack("<QBH5x", 7, 2, 8972)),
+        "path_echo_of_63_bytes": (wire.PATH_ECHO, NONCE, struct.pack("<QBH5x", 7, 0, 1232)),
         "vote_to_all_of_topic_7_from_process_10_under_a_pair_key_of_sixes": (wire.VOTE, NONCE, wire.u64(9) + vote),
         "last_part_of_1025_times_8_with_2_to_spare": (wire.PART, NONCE, wire.parts(b"\10" * 1025, 2)[-1]),
         "spare_seats_of_stripes_0_and_9": (38, NONCE, wire.u64(0x201)),
@@ -162,6 +162,7 @@ def test_messages_match():
         "ask_epoch_parts_32_and_34": (24, NONCE, wire.u64(2) + struct.pack("<II", 32, 5)),
         "epoch_part_with_a_validator": (25, NONCE, part(0, 1, 0) + b"\5" * 32 + entry),
         "epoch_part_with_a_validator_that_books": (25, NONCE, part(0, 1, 0) + b"\5" * 32 + books),
+        "epoch_part_with_later_fields": (25, NONCE, part(1, 0, 1) + b"\5" * 32 + struct.pack("<QIQ", 5, 200, 6)),
         "epoch_part_with_a_leader": (25, NONCE, part(1, 0, 1) + b"\5" * 32),
         "status_done_with_slots_1_and_2_and_short_of_sets_3_and_5_of_slot_3": (30, 8, status),
     }

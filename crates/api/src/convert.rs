@@ -5,8 +5,8 @@
 use bytes::Bytes;
 use kestrel_node::Vote;
 use kestrel_protocol::{
-    BlockInfo, EpochSpec, FeedStatus, FirstWaveSummary, HeldProof, NotCurrent, NotReady,
-    PathReport, Validator,
+    BlockInfo, EpochSpec, FeatureReport, FeedStatus, FirstWaveSummary, HeldProof, NotCurrent,
+    NotReady, PathReport, SizeReport, SlotClock, SlotTime, Validator,
 };
 use kestrel_shred::{
     BlockId, BlockRef, ClusterId, EquivocationProof, Header, Lane, Lanes, PublicKey, SignRequest,
@@ -189,6 +189,68 @@ impl TryFrom<proto::PathReport> for PathReport {
     }
 }
 
+impl From<&SizeReport> for proto::SizeReport {
+    fn from(sizes: &SizeReport) -> Self {
+        let paths = sizes.paths.iter().map(|(&size, &count)| (size as u32, count as u32));
+        Self { largest: sizes.largest as u32, paths: paths.collect() }
+    }
+}
+
+impl From<proto::SizeReport> for SizeReport {
+    fn from(sizes: proto::SizeReport) -> Self {
+        let paths = sizes.paths.into_iter().map(|(size, count)| (size as usize, count as usize));
+        Self { largest: sizes.largest as usize, paths: paths.collect() }
+    }
+}
+
+impl From<&FeatureReport> for proto::FeatureReport {
+    fn from(features: &FeatureReport) -> Self {
+        Self {
+            own: features.own.into(),
+            in_force: features.in_force.into(),
+            stake_with: features.stake_with.clone().into_iter().collect(),
+            stake_unheard: features.stake_unheard,
+        }
+    }
+}
+
+impl TryFrom<proto::FeatureReport> for FeatureReport {
+    type Error = Status;
+
+    fn try_from(features: proto::FeatureReport) -> Result<Self, Status> {
+        Ok(Self {
+            own: features.own.try_into().map_err(Status::invalid_argument)?,
+            in_force: features.in_force.try_into().map_err(Status::invalid_argument)?,
+            stake_with: features.stake_with.into_iter().collect(),
+            stake_unheard: features.stake_unheard,
+        })
+    }
+}
+
+impl From<&SlotTime> for proto::SlotTime {
+    fn from(time: &SlotTime) -> Self {
+        Self {
+            first_slot: time.first_slot.0,
+            start_unix_nanos: time.start.0,
+            slot_nanos: time.slot_len.as_nanos() as u64,
+        }
+    }
+}
+
+impl From<&proto::SlotTime> for SlotTime {
+    fn from(time: &proto::SlotTime) -> Self {
+        let (first_slot, start) =
+            (Slot(time.first_slot), kestrel_protocol::Time(time.start_unix_nanos));
+        Self { first_slot, start, slot_len: std::time::Duration::from_nanos(time.slot_nanos) }
+    }
+}
+
+/// When slot 0 would have started, had all slots been as long as `slot` is. It is 0 if that is before 1970.
+pub(crate) fn seeming_genesis_ms(clock: &SlotClock, slot: Option<Slot>) -> u64 {
+    let SlotTime { first_slot, start, slot_len } = *clock.time_of(slot.unwrap_or_default());
+    (start.0 / 1_000_000).saturating_sub(first_slot.0.saturating_mul(slot_len.as_millis() as u64))
+}
+
 impl From<BlockInfo> for proto::BlockInfo {
     fn from(BlockInfo { block, parent, len, signer }: BlockInfo) -> Self {
         Self {
@@ -285,6 +347,9 @@ impl From<EpochSpec> for proto::Epoch {
             validators: spec.validators.into_iter().map(Into::into).collect(),
             leaders: spec.leaders.iter().map(|key| name_bytes(key.0)).collect(),
             max_block_bytes: spec.max_block_bytes.map(|it| it.try_into().unwrap_or(u32::MAX)),
+            features: spec.features.into(),
+            slot_ms: spec.slot_ms,
+            start_unix_ms: spec.start_unix_ms,
         }
     }
 }
@@ -300,6 +365,9 @@ impl TryFrom<proto::Epoch> for EpochSpec {
             validators: validators.collect::<Result<_, _>>()?,
             leaders: keys("a leader's key", &epoch.leaders)?,
             max_block_bytes: epoch.max_block_bytes.map(|bytes| bytes as usize),
+            features: epoch.features.try_into().map_err(Status::invalid_argument)?,
+            slot_ms: epoch.slot_ms,
+            start_unix_ms: epoch.start_unix_ms,
         })
     }
 }

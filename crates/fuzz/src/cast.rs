@@ -107,6 +107,9 @@ pub fn epoch(path: Path, slots: RangeInclusive<Slot>, stakes: [u64; STAKES.len()
         validators: validators.collect(),
         leaders: leaders.collect(),
         max_block_bytes: None,
+        features: Default::default(),
+        slot_ms: None,
+        start_unix_ms: None,
     }
 }
 

@@ -12,6 +12,7 @@ use rustc_hash::FxHashMap;
 use crate::cluster::Cluster;
 use crate::cluster::auth::{Authenticator, NodeKeys};
 use crate::cluster::epoch::ValidatorIndex;
+use crate::cluster::features::{FeatureReport, Features};
 use crate::envelope::Train;
 use crate::gauge::Overflow;
 use crate::io::compute::Compute;
@@ -22,7 +23,7 @@ use crate::io::outputs::{Outputs, Transmit};
 use crate::io::run::Parcel;
 use crate::moves::{Moved, Moves, PeersTime, Twin};
 use crate::parts::Joiner;
-use crate::paths::report::PathReport;
+use crate::paths::report::{PathReport, SizeReport};
 use crate::paths::{self, Paths};
 use crate::peers::Peers;
 use crate::rate_limiter::RateLimiter;
@@ -112,7 +113,7 @@ impl Link {
         compute: Arc<dyn Compute>,
         now: Time,
     ) -> Self {
-        let cluster = cluster.with_transport_keys_at(now).map_or(cluster, Arc::new);
+        let cluster = cluster.as_at(now).map_or(cluster, Arc::new);
         let peers =
             Peers::new(identity.secret("kestrel turbine v3 probe challenges"), &cluster, now);
         let Identity { keys, seed } = identity;
@@ -218,7 +219,7 @@ impl Link {
         self.votes.poll()
     }
 
-    /// Has the node check, from now on, that the paths to its peers carry full-size datagrams. A driver with a
+    /// Has the node check, from now on, how long a datagram the path to each peer carries. A driver with a
     /// real network should call this. The node echoes its peers' probes either way.
     pub fn watch_paths(&mut self) {
         self.paths.start(&self.env, &mut self.out);
@@ -226,7 +227,23 @@ impl Link {
 
     /// Says how long a datagram this node's interface carries and its operator allows. Until then it is the usual size.
     pub fn limit_datagrams(&mut self, size: usize) {
-        self.out.sizes.set_limit(size);
+        self.paths.set_limit(&self.env, &mut self.out, size);
+    }
+
+    /// The features that `peer` has said that it has (W13); `None` if it has not answered a probe.
+    pub fn features_of(&self, peer: ValidatorIndex) -> Option<Features> {
+        let told = || self.out.lines.introduction(peer).map(|it| Features(it.features));
+        if Some(peer) == self.env.me { Some(Features::OWN) } else { told() }
+    }
+
+    /// Which features the members of the running epoch have.
+    pub fn features(&self) -> FeatureReport {
+        FeatureReport::new(self.env.cluster.epoch_at(self.env.now), |peer| self.features_of(peer))
+    }
+
+    /// The sizes of this node's paths.
+    pub fn path_sizes(&self) -> SizeReport {
+        self.paths.sizes(&self.env, &self.out)
     }
 
     /// Where this node's upstreams are, or else the other members.
@@ -345,14 +362,8 @@ impl Link {
                 let is_asked = out.ask_again(env, from, refused, (reading, process));
                 is_asked.then_some(()).ok_or(DropReason::Unsolicited)?;
             }
-            Message::PathProbe(nonce, probe) => {
-                let echo = Message::PathEcho(nonce, probe);
-                match from.is_guest() {
-                    true => out.send_message(env, from, &echo),
-                    false => out.answer_at_any_address(env, from, &echo),
-                }
-            }
-            Message::PathEcho(_, echo) => self.paths.note_echo(from, echo),
+            Message::PathProbe(nonce, probe) => self.paths.answer(env, out, from, nonce, probe),
+            Message::PathEcho(nonce, echo) => self.paths.note_echo(env, out, from, nonce, echo),
             Message::Vote(.., vote) => self.votes.receive(env, out, from, vote)?,
             for_above => return Ok(Some(for_above)),
         }
@@ -395,7 +406,7 @@ impl Link {
         self.votes
             .wake_at()
             .min(self.out.guests_wake_at(&self.env))
-            .min(self.paths.wake_at())
+            .min(self.paths.wake_at(&self.out))
             .min(self.moves.wake_at())
     }
 
@@ -409,7 +420,7 @@ impl Link {
     /// Sends what is due and goes after them.
     pub fn send_spare(&mut self) {
         self.out.send_to_guests(&self.env);
-        if self.env.now >= self.paths.wake_at() {
+        if self.env.now >= self.paths.wake_at(&self.out) {
             self.paths.tick(&self.env, &mut self.out);
         }
         if self.env.now >= self.moves.wake_at() {
@@ -426,6 +437,10 @@ impl Link {
         self.out.asked.sweep(now);
         self.freshness.sweep(now);
         self.joiner.sweep(now);
+        self.paths.sweep(&self.env, &mut self.out);
+        if self.paths.is_watching() {
+            self.out.ask_for_introductions(&self.env);
+        }
         self.moves.sweep(&mut self.env, &mut self.out);
         if self.moves.search(&mut self.env, &mut self.out, &self.keys) {
             self.adopt_cluster(self.env.cluster.clone());
@@ -454,7 +469,7 @@ impl Link {
     /// A transport key may have been replaced because it was stolen, so nothing that was done under the
     /// old one is held against its validator, or believed of it.
     pub fn adopt_cluster(&mut self, cluster: Arc<Cluster>) {
-        let new = cluster.with_transport_keys_at(self.env.now).map_or(cluster, Arc::new);
+        let new = cluster.as_at(self.env.now).map_or(cluster, Arc::new);
         let old = self.env.cluster.clone();
         let is_held = |peer: ValidatorIndex| old.keys().get(peer.get()) == Some(new.key(peer));
         let is_known = |peer| is_held(peer) && old.transport_key(peer) == new.transport_key(peer);

@@ -4,6 +4,7 @@
 //! the wall clock. A step changes only the [`WallOffset`], which places the slots on that timeline.
 
 use std::ops::{Add, Range, Sub};
+use std::sync::Arc;
 use std::time::Duration;
 
 use kestrel_shred::Slot;
@@ -105,22 +106,60 @@ const MISSING_AFTER_END: Duration = ms(800);
 const LIVE_BEFORE_START: Duration = ms(1500);
 pub const LIVE_AFTER_END: Duration = ms(4000);
 
-/// Says when each slot is. Its methods take and give monotonic time, and true slots rather than places.
+/// The length of the slots from one on, until the next such change.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SlotTime {
+    /// The first of those slots.
+    pub first_slot: Slot,
+    /// When it starts, in wall time.
+    pub start: Time,
+    /// How long each lasts; never zero.
+    pub slot_len: Duration,
+}
+
+/// Says when each slot is. Its methods take and give monotonic time, and true slots rather than places. Beyond the
+/// known epochs, the slots go on as in the last of them.
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SlotClock {
     /// When slot 0 starts, in wall time. `start(Slot(0))` gives it in monotonic time.
     pub genesis: Time,
-    /// How long each slot lasts; never zero.
+    /// How long each slot of the running epoch lasts; never zero.
     pub slot_len: Duration,
     /// Where the wall clock stands against monotonic time.
     pub wall: WallOffset,
+    /// In order, and the first is of slot 0.
+    pub(crate) times: Arc<[SlotTime]>,
 }
 
 impl SlotClock {
+    /// A clock with these `times`, as it is in slots of `slot_len`; `None` unless they begin with slot 0 and rise.
+    pub fn new(times: Arc<[SlotTime]>, slot_len: Duration) -> Option<Self> {
+        let genesis = times.first().filter(|it| it.first_slot == Slot(0))?.start;
+        let rises = times.is_sorted_by(|a, b| a.first_slot <= b.first_slot && a.start <= b.start);
+        let is_sound = rises && times.iter().all(|it| !it.slot_len.is_zero());
+        is_sound.then_some(Self { genesis, slot_len, wall: WallOffset(0), times })
+    }
+
+    /// The same clock, when the wall clock's offset is `wall`.
+    pub fn with_wall_offset(&self, wall: WallOffset) -> Self {
+        Self { wall, ..self.clone() }
+    }
+
+    /// The slot time from slot 0 on, and each change of it.
+    pub fn times(&self) -> &[SlotTime] {
+        &self.times
+    }
+
+    /// The one of those that holds for `slot`.
+    #[inline]
+    pub fn time_of(&self, slot: Slot) -> &SlotTime {
+        self.times.iter().rfind(|it| it.first_slot <= slot).expect("the first is of slot 0")
+    }
+
     /// When `slot` starts.
     pub fn start(&self, slot: Slot) -> Time {
-        let since_genesis = Duration::from_nanos(nanos(self.slot_len).saturating_mul(slot.0));
-        match self.genesis + since_genesis {
+        let SlotTime { first_slot, start, slot_len } = *self.time_of(slot);
+        match start + Duration::from_nanos(nanos(slot_len).saturating_mul(slot.0 - first_slot.0)) {
             Time::NEVER => Time::NEVER,
             start => self.wall.to_monotonic(start),
         }
@@ -134,7 +173,13 @@ impl SlotClock {
     /// The slot that is running at `time`; `None` before genesis.
     pub fn slot_at(&self, time: Time) -> Option<Slot> {
         let time = self.wall.to_wall(time);
-        (time >= self.genesis).then(|| Slot(nanos(time - self.genesis) / nanos(self.slot_len)))
+        let place = self.times.iter().rposition(|it| it.start <= time)?;
+        let SlotTime { first_slot, start, slot_len } = self.times[place];
+        let slot = first_slot.0.saturating_add(nanos(time - start) / nanos(slot_len));
+        // The slots of unknown epochs may not fill their time exactly.
+        let next =
+            self.times.get(place + 1).map_or(u64::MAX, |it| it.first_slot.0.saturating_sub(1));
+        Some(Slot(slot.min(next)))
     }
 
     /// The first slot that starts after `time`.
@@ -144,9 +189,10 @@ impl SlotClock {
 
     /// When a node that has not completed `slot` reports it missing (T1).
     pub fn missing_at(&self, slot: Slot) -> Time {
-        self.start(slot) + self.missing_after()
+        (self.start(slot) + MISSING_AFTER_START).max(self.end(slot) + MISSING_AFTER_END)
     }
 
+    /// How long after its start that is, for a slot of the running epoch.
     pub fn missing_after(&self) -> Duration {
         MISSING_AFTER_START.max(self.slot_len + MISSING_AFTER_END)
     }
@@ -158,7 +204,8 @@ impl SlotClock {
 
     /// The first slot that is not yet due to be reported missing at `time`.
     pub fn first_undue(&self, time: Time) -> Slot {
-        self.next_after(time - self.missing_after())
+        let unended = self.slot_at(time - MISSING_AFTER_END).unwrap_or_default();
+        self.next_after(time - MISSING_AFTER_START).min(unended)
     }
 
     /// When a node takes and relays the shreds of `slot` without having asked for them.

@@ -4,8 +4,9 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use kestrel_protocol::{
-    BlockInfo, BookingFault, BookingStatus, Cluster, FeedStatus, Horizon, NotCurrent, NotReady,
-    PathReport, Protocol, ScheduleKind, SignerFault, SlotClock, Time, WallOffset,
+    BlockInfo, BookingFault, BookingStatus, Cluster, FeatureReport, FeedStatus, Horizon,
+    NotCurrent, NotReady, PathReport, Protocol, ScheduleKind, SignerFault, SizeReport, SlotClock,
+    Time, WallOffset,
 };
 use kestrel_shred::{BlockRef, ClusterId, Lane, PublicKey, Slot};
 
@@ -101,8 +102,12 @@ pub struct Status {
     pub capacity_measured: bool,
     /// Whether the waves have failed the node in most of the recent slots, as when it cannot keep up.
     pub overloaded: bool,
-    /// Whether the paths that it has checked last carry full-size datagrams. Shreds are lost on those that do not.
+    /// Whether the paths that it has checked last carry even the least size of datagram. Shreds are lost on those that do not.
     pub paths: PathReport,
+    /// How long its datagrams may be, path by path.
+    pub sizes: SizeReport,
+    /// Which additions to the wire format the members have.
+    pub features: FeatureReport,
     /// Whose feed it has if it is a follower, and whom it feeds.
     pub feed: FeedStatus,
     /// The slots that it leads and that have not started: up to 16, among the next 4,096. Over all of many
@@ -163,7 +168,7 @@ impl Status {
             has_ledger: ledger.is_some(),
             cluster: cluster.id(),
             now: wall_time,
-            clock: SlotClock { wall: WallOffset(0), ..*cluster.clock() },
+            clock: cluster.clock().with_wall_offset(WallOffset(0)),
             schedule: cluster.schedule().kind(),
             slot: cluster.schedule().running_slot(now),
             readiness: protocol.readiness(now),
@@ -186,6 +191,8 @@ impl Status {
             capacity_measured: broadcast.is_capacity_measured(protocol, now),
             overloaded: broadcast.is_overloaded(now),
             paths: protocol.paths().clone(),
+            sizes: protocol.path_sizes(),
+            features: protocol.features(),
             feed: ledger.map_or(
                 FeedStatus { depth: Some(0), ..FeedStatus::default() },
                 Protocol::feed_status,

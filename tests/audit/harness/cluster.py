@@ -55,6 +55,9 @@ class Cluster:
 
     node_kind = Node
 
+    # Loopback stands for an ordinary network.
+    SETTINGS = "max_datagram_bytes = 1452\n"
+
     def __init__(
         self, stakes, rogue=False, leaders=(), slot_ms=400, limit=8_000_000, link_mbit=0,
         schedule="clock", guarded=(), booking=(), last_slot=None, lanes=1, path="trees", **protocol,

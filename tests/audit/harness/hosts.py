@@ -35,6 +35,8 @@ class Host:
 class RoutedCluster(Cluster):
     """Node N has 10.0.N.2 and fd00:N::2 on its `eth0`, which leads to the router's `portN`."""
 
+    SETTINGS = ""
+
     def __init__(self, stakes, mtu=1500, **options):
         self.on_ipv6 = set()
         super().__init__(stakes, **options)

@@ -46,7 +46,7 @@ class Node:
         self.events, self._start_in_config = [], None
         self._reader = ThreadPoolExecutor(1)
         self.data.parent.mkdir(parents=True)
-        (self.folder / "node.toml").write_text(CONFIG.format(port=cluster.base_port + index))
+        (self.folder / "node.toml").write_text(cluster.SETTINGS + CONFIG.format(port=cluster.base_port + index))
         for file, secret in ("node.key", bytes(key).hex()), ("api.token", self.token):
             (self.folder / file).touch(0o600)
             (self.folder / file).write_text(secret + "\n")

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kestrel_protocol::{
-    BlockInfo, FeedStatus, FirstWaveSummary, HeldProof, NotCurrent, NotReady, PathReport,
-    SlotClock, Time,
+    BlockInfo, FeatureReport, FeedStatus, FirstWaveSummary, HeldProof, NotCurrent, NotReady,
+    PathReport, SizeReport, SlotClock, SlotTime, Time,
 };
 use kestrel_shred::{BlockRef, ClusterId, EquivocationProof, Lane, Lanes, PublicKey, SetId, Slot};
 use tonic::Status;
@@ -212,6 +212,8 @@ pub struct NodeStatus {
     pub first_wave: Option<FirstWaveSummary>,
     pub feed: FeedStatus,
     pub paths: PathReport,
+    pub sizes: SizeReport,
+    pub features: FeatureReport,
     pub counters: BTreeMap<String, u64>,
 }
 
@@ -247,11 +249,19 @@ impl TryFrom<proto::NodeStatus> for NodeStatus {
     type Error = Status;
 
     fn try_from(status: proto::NodeStatus) -> Result<Self, Status> {
-        let clock = SlotClock {
-            genesis: Time::from_unix_ms(status.genesis_unix_ms),
-            slot_len: Duration::from_millis(status.slot_ms.max(1).into()),
-            wall: Default::default(),
+        let slot_len = Duration::from_millis(status.slot_ms.max(1).into());
+        let steady = SlotTime {
+            first_slot: Slot(0),
+            start: Time::from_unix_ms(status.genesis_unix_ms),
+            slot_len,
         };
+        let times = match &status.slot_times[..] {
+            [] => [steady].into(),
+            times => times.iter().map(SlotTime::from).collect(),
+        };
+        let clock = SlotClock::new(times, slot_len).ok_or_else(|| {
+            Status::invalid_argument("slot_times must begin with slot 0, and rise")
+        })?;
         Ok(Self {
             key: PublicKey(name("key", &status.key)?),
             without_ledger: status.without_ledger,
@@ -305,6 +315,8 @@ impl TryFrom<proto::NodeStatus> for NodeStatus {
             first_wave: status.first_wave.map(Into::into),
             feed: optional(status.feed)?.unwrap_or_default(),
             paths: optional(status.paths)?.unwrap_or_default(),
+            sizes: status.sizes.unwrap_or_default().into(),
+            features: optional(status.features)?.unwrap_or_default(),
             counters: status.counters,
         })
     }

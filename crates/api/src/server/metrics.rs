@@ -230,8 +230,23 @@ fn gauges(status: &Status, stats: &Stats) -> Vec<(&'static str, &'static str, f6
         ("slow_link", "1 while the link seems much too slow.", stats.network.slow_link.into()),
         (
             "narrow_paths",
-            "How many of the paths that were checked last lose full-size datagrams; raise their MTU.",
+            "How many of the paths that were checked last lose even datagrams of 1,232 bytes; raise their MTU.",
             status.paths.narrow.len() as f64,
+        ),
+        (
+            "largest_datagram_bytes",
+            "The longest datagram that the node sends or wants.",
+            status.sizes.largest as f64,
+        ),
+        (
+            "small_paths",
+            "The paths whose datagrams are under 1,452 bytes.",
+            status.sizes.small() as f64,
+        ),
+        (
+            "jumbo_paths",
+            "The paths whose datagrams are over 1,452 bytes.",
+            status.sizes.jumbo() as f64,
         ),
         (
             "spoilt_batches",
@@ -240,7 +255,7 @@ fn gauges(status: &Status, stats: &Stats) -> Vec<(&'static str, &'static str, f6
         ),
         (
             "narrow_link",
-            "1 while the node's own link loses full-size datagrams; raise its MTU.",
+            "1 while the node's own link loses even datagrams of 1,232 bytes; raise its MTU.",
             status.paths.is_own_link.into(),
         ),
         ("disk_queued_writes", "Writes waiting for the disk.", stats.disk.queued_writes as f64),

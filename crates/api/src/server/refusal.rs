@@ -49,6 +49,8 @@ fn code(error: &Error) -> Code {
             BadCluster::EpochTaken(_)
             | BadCluster::EpochTooLate(_)
             | BadCluster::Overlap { .. }
+            | BadCluster::LacksFeatures(_)
+            | BadCluster::WrongStart { .. }
             | BadCluster::FixedSet,
         ) => Code::FailedPrecondition,
         Error::Epoch(BadCluster::TooManyWaiting) => Code::ResourceExhausted,

@@ -12,7 +12,7 @@ use kestrel_link::io::env::Env;
 use kestrel_link::io::outcome::DropReason;
 use kestrel_link::io::outputs::Outputs;
 use kestrel_link::rate_limiter::RateLimiter;
-use kestrel_link::time::{SlotClock, Time, ms};
+use kestrel_link::time::{Time, WallOffset, ms};
 use kestrel_link::wire::booking::{Book, Booked, Reference};
 use kestrel_link::wire::message::Message;
 use kestrel_link::wire::nonce::Nonce;
@@ -76,14 +76,14 @@ pub(crate) struct Keeper {
     pages: BTreeMap<PageName, Page>,
     /// The pages that have been dropped had no later slots.
     forgotten: Slot,
-    /// When this process began to keep under its present key, and the slot clock as it stood then.
-    began: (Time, SlotClock),
+    /// When this process began to keep under its present key, and the wall clock's offset then.
+    began: (Time, WallOffset),
     file: File,
 }
 
 impl Keeper {
     pub(crate) fn new(env: &Env) -> Self {
-        let began = (env.now, *env.cluster.clock());
+        let began = (env.now, env.cluster.clock().wall);
         let mut new =
             Self { pages: BTreeMap::new(), forgotten: Slot(0), began, file: File::default() };
         new.follow_epochs(env);
@@ -92,7 +92,7 @@ impl Keeper {
 
     /// The node has taken another key, under which another host may have booked slots.
     pub(crate) fn begin_anew(&mut self, env: &Env) {
-        self.began = (env.now, *env.cluster.clock());
+        self.began = (env.now, env.cluster.clock().wall);
         self.follow_epochs(env);
     }
 
@@ -159,7 +159,7 @@ impl Keeper {
         let ((began, then), clock) = (self.began, env.cluster.clock());
         // A step back leaves the bar where it was, unless that would idle a node that has merely booted on a fast clock.
         let [least, most] = [1, 3].map(|times| clock.next_after(began + times * HORIZON));
-        let first = then.next_after(began + HORIZON).clamp(least, most);
+        let first = clock.with_wall_offset(then).next_after(began + HORIZON).clamp(least, most);
         first.max(self.forgotten)..clock.next_after(env.now + HORIZON)
     }
 

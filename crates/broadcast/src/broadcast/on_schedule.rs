@@ -15,7 +15,17 @@ use crate::broadcast::Broadcast;
 impl Broadcast {
     /// Switches to a `cluster` in which an epoch has [`gained`](Cluster::gained_by) these places.
     pub fn enter_epoch(&mut self, link: &mut Link, cluster: Cluster, gained: RangeInclusive<Slot>) {
+        let running = |link: &Link| link.env.schedule().running_slot(link.env.now);
+        let before = running(link);
         link.adopt_cluster(Arc::new(cluster));
+        if running(link) != before {
+            // The epoch has come late, and has another slot time. A floor that was read off the old clock would be too low.
+            let next = running(link).filter(|&it| Some(it) > before).map(Slot::next);
+            self.guard.floor = self.guard.floor.map(|floor| floor.max(next.unwrap_or(floor)));
+            self.advance_to(link, link.env.now);
+            self.fetcher.follow_clock(link.env.now);
+            link.env.expect_blocks();
+        }
         self.follow_link(link);
         self.forget_waves(link, gained.clone());
         self.feedback.probing.reschedule(&link.env);

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use kestrel_link::io::env::Env;
 use kestrel_link::schedule::ScheduleKind;
-use kestrel_link::time::{SlotClock, ms};
+use kestrel_link::time::{WallOffset, ms};
 use kestrel_shred::Slot;
 
 use crate::leader::errors::PublishError;
@@ -23,13 +23,13 @@ pub(crate) struct SigningGuard {
     pub(crate) floor: Option<Slot>,
     /// The slots that this process has signed, and those that an earlier one may have.
     pub(crate) led: LedSlots,
-    /// The slot clock as it stood when this process started.
-    clock_at_start: SlotClock,
+    /// The wall clock's offset when this process started.
+    wall_at_start: WallOffset,
 }
 
 impl SigningGuard {
     pub(crate) fn new(env: &Env) -> Self {
-        Self { floor: None, led: LedSlots::default(), clock_at_start: *env.cluster.clock() }
+        Self { floor: None, led: LedSlots::default(), wall_at_start: env.cluster.clock().wall }
     }
 
     /// Fails if this process or an earlier one may have signed `place`, which the cluster may be known to `have_reached`.
@@ -65,7 +65,8 @@ impl SigningGuard {
     /// The clock may instead have been fast at the start. So after a large step the slot is barred
     /// only if the cluster has really reached it.
     fn may_precede_start(&self, env: &Env, slot: Slot, is_reached: bool) -> bool {
-        let (then, now) = (self.clock_at_start, env.cluster.clock());
+        let (then, now) =
+            (env.cluster.clock().with_wall_offset(self.wall_at_start), env.cluster.clock());
         let has_come_round = (then.start(slot)..now.start(slot)).contains(&env.started);
         has_come_round && (is_reached || now.wall.distance(then.wall) <= LONGEST_WAIT)
     }

@@ -17,7 +17,7 @@ use crate::config::read_toml;
 #[derive(clap::Args)]
 pub struct Args {
     /// TOML files, in any order. Each has `first_slot`, `last_slot`, a `[[validator]]` table for each
-    /// member, and optionally `leaders` and `max_block_bytes`.
+    /// member, and optionally `leaders`, `max_block_bytes`, `features`, `slot_ms` and `start_unix_ms`.
     #[arg(required = true, value_name = "FILE")]
     files: Vec<PathBuf>,
     /// Only there to say what has replaced it.

@@ -154,8 +154,10 @@ fn as_text(status: &NodeStatus) -> String {
         ("leads", list(&status.next_leader_slots)),
         ("wave", wave),
         ("feed", feed_as_text(&status.feed)),
+        ("paths", status.sizes.to_string()),
         ("capacity", capacity_as_text(status)),
         ("epochs", epochs),
+        ("features", status.features.to_string()),
         ("disk", disk_as_text(status)),
         ("version", status.version.clone()),
     ];
@@ -267,6 +269,13 @@ fn as_json(status: &NodeStatus) -> serde_json::Value {
         "unserved_slot": status.unserved_slot,
         "warnings": status.warnings,
         "paths": paths_as_json(&status.paths),
+        "sizes": { "largest": status.sizes.largest, "paths": status.sizes.paths },
+        "features": {
+            "own": status.features.own,
+            "in_force": status.features.in_force,
+            "stake_with": status.features.stake_with,
+            "stake_unheard": status.features.stake_unheard,
+        },
         "disk_free_bytes": status.disk_free_bytes,
         "disk_filling": status.disk_filling,
         "archive": status.archive.as_ref().map(|archive| json!({
@@ -286,6 +295,11 @@ fn as_json(status: &NodeStatus) -> serde_json::Value {
         "stake": status.stake,
         "unix_nanos": status.now.0,
         "slot": status.slot,
+        "slot_times": Vec::from_iter(status.clock.times().iter().map(|it| json!({
+            "first_slot": it.first_slot,
+            "start_unix_ms": it.start.0 / 1_000_000,
+            "slot_ms": it.slot_len.as_millis() as u64,
+        }))),
         "tip": status.tip.map(in_full),
         "root": status.root.map(in_full),
         "start": status.start.map(in_full),

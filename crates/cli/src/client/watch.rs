@@ -34,7 +34,7 @@ pub async fn run(args: Args) -> Outcome {
     let client = args.node.open().await?;
     let mut events = client.subscribe(args.from.map(Slot)).await?;
     let status = client.status().await?;
-    let clock = (!status.slots_follow_consensus).then_some(status.clock);
+    let clock = (!status.slots_follow_consensus).then_some(&status.clock);
     let mut completed = 0;
     while Some(completed) != args.blocks {
         let timed = events.next().await?;
@@ -85,7 +85,7 @@ fn subject(event: &Event) -> (&'static str, Option<Slot>, Option<BlockRef>) {
     }
 }
 
-fn as_text(timed: &TimedEvent, lanes: Lanes, clock: Option<SlotClock>) -> String {
+fn as_text(timed: &TimedEvent, lanes: Lanes, clock: Option<&SlotClock>) -> String {
     let (name, slot, block) = subject(&timed.event);
     let about = block.map(|block| block.to_string()).or(slot.map(|slot| slot.to_string()));
     let detail = match &timed.event {

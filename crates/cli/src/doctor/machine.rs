@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use kestrel_node::Config;
 use kestrel_node::net::{Socket, route_mtu};
-use kestrel_protocol::{Cluster, MAX_BLOCK_BYTES, MAX_DATAGRAM_BYTES, Time};
+use kestrel_protocol::{Cluster, LEAST_SIZE, MAX_BLOCK_BYTES, Time};
 
 use super::Finding;
 
@@ -56,7 +56,7 @@ pub fn mtu(cluster: &Cluster, now: Time) -> Finding {
 
 fn judge_mtu(mtu: usize, peer: SocketAddr) -> Finding {
     let needed = packet_bytes(peer);
-    let seen = format!("the narrowest route, to {peer}, takes {mtu} bytes; packets are {needed}");
+    let seen = format!("the narrowest route, to {peer}, takes {mtu} bytes; packets need {needed}");
     if mtu >= needed {
         return Finding::Good(seen);
     }
@@ -65,9 +65,9 @@ fn judge_mtu(mtu: usize, peer: SocketAddr) -> Finding {
     Finding::Failure(seen, fix)
 }
 
-/// The longest datagram, with its IP and UDP headers.
+/// A datagram of the least size, with its IP and UDP headers.
 fn packet_bytes(peer: SocketAddr) -> usize {
-    MAX_DATAGRAM_BYTES + if peer.is_ipv4() { 28 } else { 48 }
+    LEAST_SIZE + if peer.is_ipv4() { 28 } else { 48 }
 }
 
 /// Judges this machine's clock by how far the peers' clocks are ahead of it. With no such figures,

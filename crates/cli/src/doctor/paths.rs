@@ -1,22 +1,22 @@
-//! Judges the MTU: by this machine's routes, and by what full-size probes of the peers have shown.
+//! Judges the MTU: by this machine's routes, and by what long probes of the peers have shown.
 
-use kestrel_protocol::{MAX_DATAGRAM_BYTES, PathReport};
+use kestrel_protocol::{PathReport, SizeReport};
 
 use super::Finding;
 
 /// Joins the finding on the `routes` with the `report` of the probes. A route shows only the first hop, so it can
 /// fail the check but never pass it.
-pub fn judge(routes: Finding, report: &PathReport) -> Finding {
+pub fn judge(routes: Finding, (report, sizes): &(PathReport, SizeReport)) -> Finding {
     match (routes, report.fault(), report.wide) {
         (_, Some((cause, fix)), _) => Finding::Failure(cause, fix),
         (failure @ Finding::Failure(..), ..) => failure,
         (_, None, 0) => Finding::Unknown(
-            "no path has been probed with full-size datagrams; try again when peers answer, or \
+            "no path has been probed with long datagrams; try again when peers answer, or \
              while the node runs"
                 .into(),
         ),
         (_, None, wide) => Finding::Good(format!(
-            "datagrams of {MAX_DATAGRAM_BYTES} bytes pass both ways, on {wide} of {wide} paths checked"
+            "{sizes}; probes pass both ways on {wide} of {wide} paths checked"
         )),
     }
 }
@@ -27,7 +27,7 @@ mod tests {
 
     fn judge_probes(wide: usize, narrow: u8) -> Finding {
         let narrow = (1..=narrow).map(|host| ([192, 0, 2, host], 9000).into()).collect();
-        judge(Finding::Good(String::new()), &PathReport::new(wide, narrow))
+        judge(Finding::Good(String::new()), &(PathReport::new(wide, narrow), SizeReport::default()))
     }
 
     #[test]
@@ -43,7 +43,7 @@ mod tests {
         {
             let Finding::Failure(cause, fix) = judge_probes(wide, narrow) else { panic!() };
             assert!(cause.contains(words), "{cause}");
-            assert!(fix.contains("tracepath 192.0.2.1") && fix.contains("1460"), "{fix}");
+            assert!(fix.contains("tracepath 192.0.2.1") && fix.contains("1260"), "{fix}");
         }
     }
 }

@@ -11,14 +11,14 @@ use std::time::{Duration, Instant};
 
 use kestrel_api::Client;
 use kestrel_api::client::NodeStatus;
-use kestrel_node::net::{GsoBatch, Inbox, Socket};
+use kestrel_node::net::{GsoBatch, Inbox, Socket, interface_size};
 use kestrel_node::quic::is_other_format;
 use kestrel_node::{
     Config, address_advice, bind_for, default_bind, ip_version_advice, other_format_advice,
 };
 use kestrel_protocol::{
     Authenticator, Batching, Body, Cluster, Datagram, Member, Message, NodeKeys, Nonce, PathCheck,
-    PathReport, PathWidth, ProcessId, Time, ValidatorIndex,
+    PathReport, PathWidth, ProcessId, SizeReport, Time, ValidatorIndex, useful_size,
 };
 use tokio::io::Interest;
 use tokio::net::UdpSocket;
@@ -43,11 +43,14 @@ const PATHS_AT_ONCE: usize = 128;
 const FIRST_REPORT_PATIENCE: Duration = Duration::from_secs(10);
 
 /// Probes the peers. Returns the finding, how many milliseconds each peer's clock is ahead, for
-/// the peers whose messages showed that, and which paths carry full-size datagrams.
-pub async fn check(config: &Config, file: &NodeFile) -> (Finding, Vec<i64>, PathReport) {
+/// the peers whose messages showed that, and what the paths carry.
+pub async fn check(
+    config: &Config,
+    file: &NodeFile,
+) -> (Finding, Vec<i64>, (PathReport, SizeReport)) {
     match probe(config, file).await {
         Ok(mut prober) => {
-            let paths = prober.check_paths().await;
+            let paths = prober.check_paths(config.max_datagram_bytes).await;
             (prober.finding(), prober.clock_offsets_ms(), paths)
         }
         Err(finding) => (finding, Vec::new(), paths_of_running_node(file).await),
@@ -74,15 +77,15 @@ async fn status_of_running_node(file: &NodeFile) -> Option<NodeStatus> {
 }
 
 /// What the node's own probes have found. The report is empty if the node is not running.
-async fn paths_of_running_node(file: &NodeFile) -> PathReport {
+async fn paths_of_running_node(file: &NodeFile) -> (PathReport, SizeReport) {
     let began = Instant::now();
-    while let Some(NodeStatus { paths, .. }) = status_of_running_node(file).await {
+    while let Some(NodeStatus { paths, sizes, .. }) = status_of_running_node(file).await {
         if paths.checked() > 0 || began.elapsed() >= FIRST_REPORT_PATIENCE {
-            return paths;
+            return (paths, sizes);
         }
         sleep(ROUND).await;
     }
-    PathReport::default()
+    Default::default()
 }
 
 async fn probe<'a>(config: &'a Config, file: &NodeFile) -> Result<Prober<'a>, Finding> {
@@ -210,11 +213,13 @@ impl Prober<'_> {
     }
 
     /// Checks the path to each peer that has answered, until it is clear that this node's own link is narrow.
-    async fn check_paths(&mut self) -> PathReport {
+    async fn check_paths(&mut self, max_datagram_bytes: usize) -> (PathReport, SizeReport) {
+        let addresses = Vec::from_iter(self.peers.iter().map(|peer| peer.address));
+        let largest = useful_size(interface_size(&addresses).min(max_datagram_bytes));
         let answered = self.peers.iter().filter(|peer| self.round_trips.contains_key(&peer.index));
         let mut report = PathReport::default();
         for peers in Vec::from_iter(answered.copied()).chunks(PATHS_AT_ONCE) {
-            self.run_checks(peers).await;
+            self.run_checks(peers, largest).await;
             let checks = &self.checks;
             let found =
                 |width| peers.iter().filter(move |it| checks[&it.index].width() == Some(width));
@@ -225,15 +230,19 @@ impl Prober<'_> {
             }
         }
         report.spoils_batches = PathCheck::are_batches_spoilt(self.checks.values()) == Some(true);
-        report
+        let passed = self.checks.values().filter(|it| it.width() == Some(PathWidth::Wide));
+        (report, SizeReport::new(largest.into(), passed.map(PathCheck::size)))
     }
 
-    async fn run_checks(&mut self, peers: &[Member]) {
-        self.checks.extend(peers.iter().map(|peer| (peer.index, PathCheck::new(now(), now().0))));
+    async fn run_checks(&mut self, peers: &[Member], largest: u16) {
+        self.checks.extend(
+            peers.iter().map(|peer| (peer.index, PathCheck::new(now(), now().0, largest.into()))),
+        );
         while !self.checks.values().all(PathCheck::is_over) {
             for peer in peers {
                 let offset = self.nonce_offsets.get(&peer.index).copied().unwrap_or(0);
-                let probes = self.checks.get_mut(&peer.index).expect("each has a check").step();
+                let probes =
+                    self.checks.get_mut(&peer.index).expect("each has a check").step(largest);
                 let message =
                     |probe| Message::PathProbe(Nonce(now().0.wrapping_add(offset)), probe);
                 let messages = Vec::from_iter(probes.into_iter().map(message));

@@ -73,6 +73,9 @@ async fn no_block_is_lost_when_one_validator_joins_and_another_leaves() {
         validators,
         leaders,
         max_block_bytes: Some(300_000),
+        features: Default::default(),
+        slot_ms: None,
+        start_unix_ms: None,
     };
     net.write("epoch.toml", toml::to_string(&epoch).unwrap());
     (0..5).for_each(|node| net.at(node, "add-epoch epoch.toml").says(0, "stored"));
@@ -104,6 +107,53 @@ async fn no_block_is_lost_when_one_validator_joins_and_another_leaves() {
 }
 
 #[tokio::test]
+async fn the_slot_time_is_halved_while_blocks_flow_and_stays_so_after_a_restart() {
+    let mut net = Devnet::init(3, 0).until(10);
+    (0..3).for_each(|node| net.start(node));
+    let file: ValidatorFile = toml::from_str(&net.text("validators.toml")).unwrap();
+    let mut clients = Vec::new();
+    for node in 0..3 {
+        clients.push(net.up(node).await);
+    }
+    let status = clients[0].status().await.unwrap();
+    let first_slot = Slot(status.slot.unwrap_or_default().0.max(10) + 15);
+    let start = status.clock.start(first_slot);
+    let epoch = EpochSpec {
+        slot_ms: Some(file.slot_ms / 2),
+        leaders: vec![status.key],
+        ..EpochSpec::new(first_slot..=Slot(999_999), file.validators.clone())
+    };
+    net.write("epoch.toml", toml::to_string(&epoch).unwrap());
+    let line = format!("start_unix_ms = {}", start.0 / 1_000_000);
+    net.at(0, "add-epoch epoch.toml").says(1, &line);
+    net.write("epoch.toml", format!("{line}\n{}", net.text("epoch.toml")));
+    for (node, client) in (0..).zip(&clients) {
+        let founding = EpochSpec::new(Slot(0)..=Slot(first_slot.0 - 1), file.validators.clone());
+        client.add_epoch(founding).await.unwrap();
+        net.at(node, "add-epoch epoch.toml").says(0, "stored");
+        net.ready(node).await;
+    }
+    let mut chain = Vec::<BlockRef>::new();
+    while chain.iter().filter(|block| block.slot >= first_slot).count() < 3 {
+        let publish =
+            async |slot| clients[0].publish(slot, chain.last().copied(), contents(slot)).await;
+        let block = in_own_slot(&clients[0], publish).await.unwrap();
+        chain.push(block);
+    }
+    net.signal(1, Signal::KILL);
+    net.start(1);
+    let client = net.up(1).await;
+    client.set_root(*chain.last().unwrap()).await.unwrap();
+    for &block in &chain {
+        assert!(read(&client, block).await == contents(block.slot));
+    }
+    let status = client.status().await.unwrap();
+    assert_eq!(status.clock.slot_len * 2, Duration::from_millis(file.slot_ms.into()));
+    assert_eq!(status.clock.start(Slot(first_slot.0 + 10)), start + 10 * status.clock.slot_len);
+    assert_eq!(status.slot, status.clock.slot_at(status.now));
+}
+
+#[tokio::test]
 async fn an_epoch_with_a_last_slot_and_a_bad_entry_is_stored_and_missed_when_deleted() {
     let mut net = Devnet::init(1, 0).until(9999);
     net.start(0);
@@ -112,8 +162,16 @@ async fn an_epoch_with_a_last_slot_and_a_bad_entry_is_stored_and_missed_when_del
     let mut validators = file.validators.clone();
     validators.push(Validator { key: PublicKey([0; 32]), ..validators[0] });
     let (first_slot, last_slot) = (Slot(10_000), Slot(10_002));
-    let epoch =
-        EpochSpec { first_slot, last_slot, validators, leaders: vec![], max_block_bytes: None };
+    let epoch = EpochSpec {
+        first_slot,
+        last_slot,
+        validators,
+        leaders: vec![],
+        max_block_bytes: None,
+        features: Default::default(),
+        slot_ms: None,
+        start_unix_ms: None,
+    };
     net.write("epoch.toml", toml::to_string(&epoch).unwrap());
     net.at(0, "add-epoch epoch.toml").says(0, "stored");
     assert_eq!(net.up(0).await.leaders(Slot(9_999), 10).await.unwrap().len(), 4);

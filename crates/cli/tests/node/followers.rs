@@ -123,6 +123,9 @@ async fn a_newcomer_with_only_the_genesis_file_follows_after_all_its_validators_
         first_slot,
         last_slot: Slot(1_000_000),
         max_block_bytes: None,
+        features: Default::default(),
+        slot_ms: None,
+        start_unix_ms: None,
         validators,
         leaders: Vec::new(),
     };

@@ -49,6 +49,19 @@ struct Progress {
     jumped: Range<Slot>,
 }
 
+impl Progress {
+    /// Goes back to `latest` if it is beyond that, and then jumps to `earliest` if it is before that.
+    fn resume(&mut self, latest: Slot, earliest: Slot) {
+        if latest < self.next {
+            (self.next, self.jumped.end) = (latest, self.jumped.end.min(latest));
+        }
+        if earliest > self.next {
+            let first = if self.jumped.is_empty() { self.next } else { self.jumped.start };
+            (self.jumped, self.next) = (first..earliest, earliest);
+        }
+    }
+}
+
 pub struct Deadlines {
     /// The clock that the reports go by.
     clock: SlotClock,
@@ -78,7 +91,7 @@ impl Deadlines {
         let forks = recovered.blocks.iter().map(|info| info.block.slot);
         let rooted = recovered.recently_rooted.iter().map(|info| info.block.slot);
         let settled = forks.chain(rooted).collect();
-        let (clock, schedule, lanes) = (*env.cluster.clock(), env.schedule(), env.lanes());
+        let (clock, schedule, lanes) = (env.cluster.clock().clone(), env.schedule(), env.lanes());
         let is_clock = schedule.kind().is_clock();
         let progress = PerLane::new(lanes, |lane| {
             let is_own = |block: BlockRef| lanes.lane_of(block.slot) == lane;
@@ -210,14 +223,32 @@ impl Deadlines {
     }
 
     pub fn schedule(&self, env: &Env) -> Schedule {
-        env.schedule().with_clock(self.clock)
+        env.schedule().with_clock(self.clock.clone())
+    }
+
+    /// Takes the slot times of a new epoch. If that has come late, the reports go on from where they should now be.
+    pub fn follow_slot_times(&mut self, env: &Env, forks: &Forks) {
+        let clock = env.cluster.clock().with_wall_offset(self.clock.wall);
+        let before = std::mem::replace(&mut self.clock, clock).first_undue(env.now);
+        let undue = self.clock.first_undue(env.now);
+        if undue == before || env.schedule().is_opened_by_client() {
+            return;
+        }
+        let resume_at = self.clock.first_undue(env.started.max(env.now - CONFIRMED_LOOKBACK));
+        self.settled.extend(forks.iter().map(|(info, _)| info.block.slot));
+        for lane in env.lanes().iter() {
+            let unrooted =
+                forks[lane].root().map_or(Slot(0), |it| env.lanes().slot_of(it.slot).next());
+            self.lanes[lane].resume(undue.max(unrooted), resume_at);
+        }
+        self.next = earliest(&self.lanes);
     }
 
     /// Notes that the wall clock has stepped since the node `last_ran`. A small step, or one that
     /// undoes the last, is adopted at once.
     pub fn follow_clock(&mut self, env: &Env, out: &mut Actions, forks: &Forks, last_ran: Time) {
         if env.cluster.clock().wall.distance(self.clock.wall) <= CLOCK_TOLERANCE {
-            (self.clock, self.stepped) = (*env.cluster.clock(), None);
+            (self.clock, self.stepped) = (env.cluster.clock().clone(), None);
             return;
         }
         self.stepped = Some(self.stepped.take().map_or(last_ran, |it| it.start)..env.now);
@@ -256,24 +287,19 @@ impl Deadlines {
         if self.ahead_at.is_some() && step > CONFIRMED_LOOKBACK {
             waiting_since = waiting_since.max(env.now - CONFIRMED_LOOKBACK);
         }
-        let before = std::mem::replace(&mut self.clock, *env.cluster.clock());
+        let before = std::mem::replace(&mut self.clock, env.cluster.clock().clone());
         let after_step = self.clock.slot_at(stepped.start).unwrap_or_default();
         let since = (env.now - lookback).min(waiting_since);
         let resume_at = self.clock.first_undue(env.started.max(since));
         self.settled.extend(forks.iter().map(|(info, _)| info.block.slot));
         for lane in env.lanes().iter() {
             let root = forks[lane].root().map(|root| env.lanes().slot_of(root.slot));
-            let Progress { next, jumped } = &mut self.lanes[lane];
-            if self.clock.wall < before.wall {
-                // The slots that ended after the step are reported again, even if the fast clock had
-                // them reported early.
-                *next = after_step.max(root.map_or(Slot(0), Slot::next)).min(*next);
-                jumped.end = jumped.end.min(*next);
-            }
-            if resume_at > *next {
-                let first = if Range::is_empty(jumped) { *next } else { jumped.start };
-                (*jumped, *next) = (first..resume_at, resume_at);
-            }
+            // After a step back, the slots that ended since are reported again, even if the fast clock had them reported early.
+            let again = after_step.max(root.map_or(Slot(0), Slot::next));
+            self.lanes[lane].resume(
+                if self.clock.wall < before.wall { again } else { Slot(u64::MAX) },
+                resume_at,
+            );
             // The root may have passed some of those slots while a slow clock kept them from ending.
             if let Some(root) = root {
                 self.report_jumped(out, forks, lane, root);

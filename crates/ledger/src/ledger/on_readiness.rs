@@ -38,7 +38,7 @@ impl Ledger {
 
     /// Replaces the default for that age.
     pub fn set_max_root_age(&mut self, age: Duration) {
-        self.readiness.max_root_age = age;
+        (self.readiness.max_root_age, self.readiness.chosen_max_root_age) = (age, Some(age));
     }
 
     pub(super) fn update_readiness(&mut self, link: &Link) {

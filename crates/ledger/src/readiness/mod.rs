@@ -36,6 +36,8 @@ pub fn default_max_root_age(slot_len: Duration) -> Duration {
 
 pub struct Readiness {
     pub max_root_age: Duration,
+    /// The operator's value for that. The default follows the slot time.
+    pub chosen_max_root_age: Option<Duration>,
     pub roots: PerLane<NamedRoots>,
     pub agreement: Agreement,
     /// The two states, as of the last update.
@@ -54,6 +56,7 @@ impl Readiness {
     pub fn new(env: &Env) -> Self {
         Self {
             max_root_age: default_max_root_age(env.cluster.clock().slot_len),
+            chosen_max_root_age: None,
             roots: PerLane::new(env.lanes(), |_| NamedRoots::new(env.now)),
             agreement: Agreement::default(),
             ready: Err(NotReady::Unconfirmed),
@@ -133,6 +136,8 @@ impl Readiness {
     ) {
         let env = &link.env;
         self.agreement.sweep(env.now);
+        let usual = default_max_root_age(env.cluster.clock().slot_len);
+        self.max_root_age = self.chosen_max_root_age.unwrap_or(usual);
         env.lanes().iter().for_each(|lane| self.roots[lane].update(env.now, &forks[lane]));
         let lacking = Vec::from_iter(lacking);
         self.behind_since =

@@ -34,6 +34,7 @@ pub(super) fn of_epoch(
     max_block_bytes: usize,
     ranked: &[&Validator],
     leaders: &[PublicKey],
+    later_fields: &[u8],
 ) -> u64 {
     let mut bytes = [max_block_bytes, ranked.len()].map(|it| (it as u64).to_le_bytes()).concat();
     for Validator { key, stake, link_mbit, .. } in ranked {
@@ -43,6 +44,7 @@ pub(super) fn of_epoch(
     }
     bytes.extend(leaders.iter().flat_map(|key| key.0));
     bytes.extend(bookers(ranked.iter().copied()));
+    bytes.extend(later_fields);
     digest("kestrel turbine v4 epoch digest", &bytes)
 }
 

@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use kestrel_shred::{ClusterId, Lane, PublicKey, Slot};
 
@@ -10,6 +11,7 @@ use crate::cluster::digests;
 pub use crate::cluster::leaders::seed;
 use crate::cluster::leaders::{Draw, Rota};
 pub use crate::cluster::spec::{BadEntry, EpochDigest, EpochSpec, Validator};
+use crate::time::ms;
 use crate::wire::feedback::LANDMARKS;
 
 /// What a validator that declares no link is taken to be able to send, in Mbit/s. It paces itself to
@@ -51,6 +53,7 @@ pub struct Member {
 pub struct Epoch {
     spec: EpochSpec,
     max_block_bytes: usize,
+    slot_len: Duration,
     short_digest: u64,
     members: Vec<Member>,
     /// By rank: the transport keys of the members that list one.
@@ -74,11 +77,11 @@ pub struct Epoch {
 }
 
 impl Epoch {
-    /// `spec` must have been checked, and `index_of` must know all its keys. `usual_block_bytes` is the
-    /// validator file's largest block.
+    /// `spec` must have been checked, and `index_of` must know all its keys. The usual values are the
+    /// validator file's.
     pub(super) fn new(
         spec: EpochSpec,
-        usual_block_bytes: usize,
+        (usual_block_bytes, usual_slot_ms): (usize, u32),
         rota: Rota,
         index_of: impl Fn(&PublicKey) -> ValidatorIndex,
     ) -> Self {
@@ -86,7 +89,8 @@ impl Epoch {
         ranked.sort_by_key(|validator| (std::cmp::Reverse(validator.stake), validator.key));
         let max_block_bytes = spec.max_block_bytes.unwrap_or(usual_block_bytes);
         let leaders = rota.list(&spec);
-        let short_digest = digests::of_epoch(max_block_bytes, &ranked, &leaders);
+        let short_digest =
+            digests::of_epoch(max_block_bytes, &ranked, &leaders, &spec.later_fields());
         let listed = ranked.iter().enumerate();
         let transport_keys =
             listed.filter_map(|(rank, it)| Some((rank, it.transport_key?))).collect();
@@ -116,6 +120,7 @@ impl Epoch {
         let landmarks = Vec::new();
         let epoch = Self {
             max_block_bytes,
+            slot_len: ms(spec.slot_ms.unwrap_or(usual_slot_ms).into()),
             short_digest,
             spec,
             staked_count,
@@ -132,6 +137,11 @@ impl Epoch {
             slowest_link,
         };
         Self { landmarks: epoch.draw_landmarks(), ..epoch }
+    }
+
+    /// How long each of its slots lasts.
+    pub fn slot_len(&self) -> Duration {
+        self.slot_len
     }
 
     pub(super) fn extend_to(&mut self, last_slot: Slot) {

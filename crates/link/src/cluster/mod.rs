@@ -4,6 +4,7 @@ pub mod auth;
 mod digests;
 mod directory;
 pub mod epoch;
+pub mod features;
 mod file;
 pub mod guests;
 pub mod horizon;
@@ -13,6 +14,7 @@ pub(crate) mod path_keys;
 pub mod settings;
 pub mod size;
 mod spec;
+mod timing;
 mod unresolved;
 mod written;
 
@@ -25,12 +27,14 @@ use kestrel_shred::{BlockInfo, BlockRef, ClusterId, Header, Lane, Lanes, PublicK
 
 use crate::cluster::directory::Directory;
 use crate::cluster::epoch::{BadEntry, Epoch, EpochDigest, EpochSpec, ValidatorIndex};
+use crate::cluster::features::Features;
 pub use crate::cluster::file::ValidatorFile;
 use crate::cluster::leaders::Rota;
 use crate::cluster::settings::{BadSettings, Settings};
+use crate::cluster::timing::Timing;
 pub use crate::cluster::unresolved::Unresolved;
 use crate::schedule::Schedule;
-use crate::time::{SlotClock, Time, WallOffset, ms};
+use crate::time::{SlotClock, SlotTime, Time, WallOffset, ms};
 use crate::wire::message::Digests;
 use crate::wire::packet::KeyPrefix;
 
@@ -69,11 +73,26 @@ pub enum BadCluster {
     SlotLength(u32),
     /// The start is so late that the slots' times would overflow.
     #[error(
-        "genesis_unix_ms is {0}, which is in 1970 or centuries away; it must be in milliseconds"
+        "genesis_unix_ms or start_unix_ms is {0}, which is in 1970 or centuries away; it must be in milliseconds"
     )]
     Genesis(u64),
     #[error("max_block_bytes is {0}, and must be 1 to {MAX_BLOCK_BYTES}")]
     BlockSize(usize),
+    #[error(
+        "the epoch turns on {0}, which this release lacks; upgrade the node, and then give it the epoch"
+    )]
+    LacksFeatures(Features),
+    #[error(
+        "the epoch has a `slot_ms`, so it must also say when its first slot starts; by the epoch before, that is `start_unix_ms = {0}`"
+    )]
+    NoStart(i128),
+    #[error(
+        "the epoch of slot {first} would start at {starts}, and by the epoch before, that slot starts at {due}; once the slot \
+         time has been changed, every epoch needs `slot_ms` and a `start_unix_ms` at which the slot before ends"
+    )]
+    WrongStart { first: Slot, starts: i128, due: i128 },
+    #[error("the epoch has a `start_unix_ms`, but slots follow consensus; remove it")]
+    StartWithoutClock,
     #[error("no validator has any stake")]
     NoStake,
     #[error("there are {0} validators, and at most {MAX_VALIDATORS} are allowed")]
@@ -131,6 +150,7 @@ pub struct Cluster {
     usual_block_bytes: usize,
     largest_block_bytes: usize,
     rota: Rota,
+    timing: Timing,
     settings: Settings,
     settings_digest: u64,
     /// The digest of what decides which blocks the validator file allows.
@@ -159,11 +179,19 @@ impl Cluster {
         if is_in_seconds || genesis.0 > Time::NEVER.0 / 2 {
             return Err(BadCluster::Genesis(file.genesis_unix_ms));
         }
-        let clock = SlotClock { genesis, slot_len: ms(file.slot_ms.into()), wall: WallOffset(0) };
+        let (genesis_unix_ms, slot_ms) = (file.genesis_unix_ms, file.slot_ms);
+        let timing = Timing { genesis_unix_ms, slot_ms, is_clock: file.schedule.is_clock() };
+        let clock = SlotClock {
+            genesis,
+            slot_len: ms(slot_ms.into()),
+            wall: WallOffset(0),
+            times: timing.slot_times(&[])?,
+        };
         let empty = Self {
             id: file.cluster,
             schedule: Schedule::new(file.schedule, clock, file.lanes),
             rota: file.rota(),
+            timing,
             usual_block_bytes: file.max_block_bytes,
             largest_block_bytes: 0,
             settings_digest: digests::of_settings(&file),
@@ -177,13 +205,8 @@ impl Cluster {
             revision: 0,
         };
         let ValidatorFile { last_slot, validators, leaders, .. } = file;
-        let first = EpochSpec {
-            first_slot: Slot(0),
-            last_slot: last_slot.unwrap_or(EpochSpec::NO_END),
-            validators,
-            leaders,
-            max_block_bytes: None,
-        };
+        let slots = Slot(0)..=last_slot.unwrap_or(EpochSpec::NO_END);
+        let first = EpochSpec { leaders, ..EpochSpec::new(slots, validators) };
         match first.bad_entries().first() {
             Some(&entry) => Err(entry.into()),
             None => empty.with_new_epoch(0, first),
@@ -229,8 +252,26 @@ impl Cluster {
             self.check_vacant(known.first_slot..=last)?;
             Arc::make_mut(&mut next.epochs[place]).extend_to(last);
             next.revision += 1;
+            next.follow_slot_times()?;
         }
         Ok(next)
+    }
+
+    /// Sets the clock by the epochs, or fails if one does not start when the one before it ends.
+    fn follow_slot_times(&mut self) -> Result<(), BadCluster> {
+        let times: Arc<[SlotTime]> = self.timing.slot_times(&self.epochs)?;
+        self.schedule = self.schedule.with_clock(SlotClock { times, ..self.clock().clone() });
+        Ok(())
+    }
+
+    /// This cluster as it is while the epoch of `now` runs, if its transport keys or its slot time then differ.
+    pub fn as_at(&self, now: Time) -> Option<Self> {
+        let (rekeyed, slot_len) = (self.with_transport_keys_at(now), self.epoch_at(now).slot_len());
+        if slot_len == self.clock().slot_len {
+            return rekeyed;
+        }
+        let schedule = self.schedule.with_clock(SlotClock { slot_len, ..self.clock().clone() });
+        Some(Self { schedule, ..rekeyed.unwrap_or_else(|| self.clone()) })
     }
 
     /// Fails if any epoch has one of these slots, other than the epoch that begins where they do.
@@ -246,6 +287,7 @@ impl Cluster {
 
     fn with_new_epoch(&self, place: usize, spec: EpochSpec) -> Result<Self, BadCluster> {
         check(&spec)?;
+        self.timing.check(&spec, self.epochs[..place].last().map(|it| it.spec()))?;
         if let Some(key) = self.rota.repeated_leader(&spec.leaders) {
             return Err(BadCluster::TwoLanes(key));
         }
@@ -263,9 +305,11 @@ impl Cluster {
             spec.entries().for_each(|it| _ = directory.enrol(it));
         }
         let index_of = |key: &_| directory.index_of(key).expect("it was enrolled");
-        let epoch = Epoch::new(spec, self.usual_block_bytes, self.rota, index_of);
+        let epoch =
+            Epoch::new(spec, (self.usual_block_bytes, self.timing.slot_ms), self.rota, index_of);
         next.largest_block_bytes = self.largest_block_bytes.max(epoch.max_block_bytes());
         next.epochs.insert(place, Arc::new(epoch));
+        next.follow_slot_times()?;
         Ok(next)
     }
 
@@ -369,7 +413,7 @@ impl Cluster {
 
     /// The same cluster, with its slots placed by a wall clock whose offset is `wall`.
     pub fn with_wall_offset(self, wall: WallOffset) -> Self {
-        Self { schedule: self.schedule.with_clock(SlotClock { wall, ..*self.clock() }), ..self }
+        Self { schedule: self.schedule.with_clock(self.clock().with_wall_offset(wall)), ..self }
     }
 
     pub(crate) fn schedule_mut(&mut self) -> &mut Schedule {
@@ -708,6 +752,10 @@ fn check_block_size(bytes: usize) -> Result<(), BadCluster> {
 
 fn check(spec: &EpochSpec) -> Result<(), BadCluster> {
     spec.max_block_bytes.map_or(Ok(()), check_block_size)?;
+    let lacking = spec.features.without(Features::OWN);
+    if !lacking.is_empty() {
+        return Err(BadCluster::LacksFeatures(lacking));
+    }
     if spec.validators.len() > MAX_VALIDATORS {
         return Err(BadCluster::TooMany(spec.validators.len()));
     }

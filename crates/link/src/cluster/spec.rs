@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 
+use crate::cluster::features::Features;
 use crate::cluster::size::Size;
 use crate::cluster::written;
 
@@ -86,6 +87,17 @@ pub struct EpochSpec {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[serde(deserialize_with = "Size::as_usize")]
     pub max_block_bytes: Option<usize>,
+    /// The additions to the wire format that are on in its slots, whatever the epoch before has said. A node whose
+    /// release lacks one of them refuses the epoch.
+    #[serde(default, skip_serializing_if = "Features::is_empty")]
+    pub features: Features,
+    /// The length of its slots in milliseconds. Without one, the validator file's value holds, whatever the epoch before has said.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub slot_ms: Option<u32>,
+    /// When its first slot starts, which must be when the slot before ends. On the clock, an epoch with a `slot_ms` needs
+    /// it, and so does every later one. Without one, its slots are when the validator file says.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub start_unix_ms: Option<u64>,
 }
 
 /// Something wrong with one entry of a validator set, and what every node makes of it.
@@ -115,7 +127,7 @@ pub enum BadEntry {
 pub struct EpochDigest {
     /// The epoch's first slot.
     pub first_slot: Slot,
-    /// A hash of its members, leaders and largest block.
+    /// A hash of its members, leaders, largest block, features and slot time.
     pub hash: [u8; 16],
 }
 
@@ -131,7 +143,17 @@ impl EpochSpec {
     /// An epoch of these slots that lists no leaders, and has the validator file's largest block.
     pub fn new(slots: RangeInclusive<Slot>, validators: Vec<Validator>) -> Self {
         let (first_slot, last_slot) = slots.into_inner();
-        Self { first_slot, last_slot, validators, leaders: Vec::new(), max_block_bytes: None }
+        let (leaders, max_block_bytes, features, slot_ms, start_unix_ms) = Default::default();
+        Self {
+            first_slot,
+            last_slot,
+            validators,
+            leaders,
+            max_block_bytes,
+            features,
+            slot_ms,
+            start_unix_ms,
+        }
     }
 
     /// The slots that it governs.
@@ -147,14 +169,36 @@ impl EpochSpec {
     /// Whether `other` is this epoch, whatever end it names. The addresses of the validator file's epoch do not
     /// count either: each node has its own, from its copy of the file and its lookups of host names.
     pub(super) fn is_same_as(&self, other: &Self) -> bool {
-        let Self { first_slot, last_slot: _, validators, leaders, max_block_bytes } = other;
+        let Self {
+            first_slot,
+            last_slot: _,
+            validators,
+            leaders,
+            max_block_bytes,
+            features,
+            slot_ms,
+            start_unix_ms,
+        } = other;
         let is_same_entry = |(own, other): (&Validator, &Validator)| match first_slot {
             Slot(0) => *own == Validator { address: own.address, ..*other },
             _ => own == other,
         };
         (&self.first_slot, self.validators.len(), &self.leaders, &self.max_block_bytes)
             == (first_slot, validators.len(), leaders, max_block_bytes)
+            && (self.features, self.slot_ms, self.start_unix_ms)
+                == (*features, *slot_ms, *start_unix_ms)
             && self.validators.iter().zip(validators).all(is_same_entry)
+    }
+
+    /// What its digests and parts have for its features and its slot time. Those are older than these fields, and have
+    /// nothing if all are unset.
+    pub(crate) fn later_fields(&self) -> Vec<u8> {
+        let (slot_ms, start) = (self.slot_ms.unwrap_or(0), self.start_unix_ms.unwrap_or(u64::MAX));
+        match (self.features, self.slot_ms, self.start_unix_ms) {
+            (Features::NONE, None, None) => Vec::new(),
+            _ => [&self.features.0.to_le_bytes()[..], &slot_ms.to_le_bytes(), &start.to_le_bytes()]
+                .concat(),
+        }
     }
 
     /// The epoch's digest, which stays the same when the epoch is extended.
@@ -180,6 +224,7 @@ impl EpochSpec {
         }
         self.leaders.iter().for_each(|key| _ = hasher.update(&key.0));
         self.max_block_bytes.iter().for_each(|&it| _ = hasher.update(&(it as u64).to_le_bytes()));
+        hasher.update(&self.later_fields());
         let hash = hasher.finalize().as_bytes().as_chunks().0[0];
         EpochDigest { first_slot: self.first_slot, hash }
     }

@@ -50,8 +50,12 @@ impl Cluster {
         if let Some(entry) = spec.validators.iter_mut().find(|it| it.address == placeholder) {
             entry.address = address;
             let index_of = |key: &_| self.index_of(key).expect("a kept epoch lists it");
-            self.epochs[0] =
-                Arc::new(Epoch::new(spec, self.usual_block_bytes, self.rota, index_of));
+            self.epochs[0] = Arc::new(Epoch::new(
+                spec,
+                (self.usual_block_bytes, self.timing.slot_ms),
+                self.rota,
+                index_of,
+            ));
         }
     }
 }

@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use crate::cluster::epoch::ValidatorIndex;
+use crate::cluster::features::Features;
 use crate::envelope::line::{Counts, Line};
 use crate::envelope::window::LONGEST_GAP;
 use crate::time::Time;
@@ -40,7 +41,11 @@ fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 
 impl Lines {
     pub fn new(process: ProcessId) -> Self {
-        let own = Mutex::new(Introduction { process, ..Introduction::default() });
+        let own = Mutex::new(Introduction {
+            process,
+            features: Features::OWN.0,
+            ..Introduction::default()
+        });
         let shared = Shared { own, parts: Default::default(), first_number: AtomicU64::new(0) };
         Self { process: process.short(), shared: Arc::new(shared) }
     }
@@ -58,6 +63,11 @@ impl Lines {
     /// What `peer` has said of itself in its answer to the latest challenge.
     pub fn introduction(&self, peer: ValidatorIndex) -> Option<Introduction> {
         self.read(peer, |line| line.introduction).filter(|it| it.process != ProcessId::default())
+    }
+
+    /// The short id of the process that the member `peer` is taken to be, or 0 if it has not been heard.
+    pub(crate) fn process_of(&self, peer: ValidatorIndex) -> u32 {
+        self.read(peer, |line| line.process).unwrap_or(0)
     }
 
     pub fn counts(&self, peer: ValidatorIndex) -> Counts {

@@ -19,7 +19,7 @@ use crate::wire::introduction::Introduction;
 use crate::wire::message::{Message, RECEIPT};
 use crate::wire::nonce::{Nonce, ProcessId};
 use crate::wire::packet::{Body, Route};
-use crate::wire::path_probe::PathProbe;
+use crate::wire::path_probe::{PathProbe, ProbeWay};
 use crate::wire::relay_map::RelayMapId;
 
 const SENDER: ValidatorIndex = ValidatorIndex(0);
@@ -190,7 +190,9 @@ fn votes_and_path_probes_do_not_ride() {
     let run = Run::new([bare(&pair.set(2, 10), 0)]);
     let vote = Body::Message(vec![50; 60].into());
     assert!(vote.is_vote());
-    let probes = [1, 2].map(|id| Message::PathProbe(Nonce(id), PathProbe::new(id, 100)).encode());
+    let probes = [1, 2].map(|id| {
+        Message::PathProbe(Nonce(id), PathProbe::new(id, ProbeWay::Alone, 0, 100)).encode()
+    });
     let others = [&[vote], &probes[..]].concat();
     let trains = pair.pack(GREATEST_SIZE, &run, &others);
     assert_eq!(trains[1].rank, Rank::Vote);

@@ -10,6 +10,9 @@ use crate::wire::message::{Message, Probe};
 use crate::wire::nonce::Nonce;
 use crate::wire::packet::Body;
 
+/// So one sweep sends at most this many probes, and a node asks nearly all of 2,000 members within two minutes.
+const MEMBERS_LOOKED_AT: usize = 32;
+
 impl Outputs {
     /// Has `parcel` leave with the next [`Self::flush`].
     pub fn pack(&mut self, parcel: Parcel) {
@@ -45,6 +48,18 @@ impl Outputs {
                 {
                     self.sizes.suspect(from);
                 }
+            }
+        }
+    }
+
+    /// Probes some of the members that have been heard, and have not said which features they have (W13).
+    pub(crate) fn ask_for_introductions(&mut self, env: &Env) {
+        let members = env.cluster.epoch_at(env.now).members();
+        let (last, first) = members.split_at(self.rng.usize(..members.len()));
+        let sample = first.iter().chain(last).take(MEMBERS_LOOKED_AT).map(|member| member.index);
+        for peer in sample {
+            if self.lines.process_of(peer) != 0 && self.lines.introduction(peer).is_none() {
+                self.ask_for_process(env, peer);
             }
         }
     }

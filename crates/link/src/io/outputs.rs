@@ -270,6 +270,9 @@ impl Outputs {
             return self.split(env, to, bytes, is_bulk);
         }
         let size = self.sizes.of(to);
+        if is_bulk || body.is_in_wave() {
+            self.sizes.note_packable(to, body.wire_len());
+        }
         self.charge(env, 1, halves::wire_len_on(size, &body));
         self.parcels.push_back(Parcel::of_body(&self.auth, to, body, is_bulk, size));
     }

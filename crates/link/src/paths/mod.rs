@@ -1,132 +1,174 @@
-//! Finding the paths that lose full-size datagrams, so that the operator can be told, and whether this machine
-//! spoils GSO batches, so that the driver can do without them.
+//! Finding the size of each path (W7 to W9), and whether this machine spoils GSO batches.
 //!
-//! Such a path passes every request and answer but no block, so its two ends look sound to each other. A node
-//! checks a few paths in each *round*: the next ones in turn, and those that were narrow in the round before.
-//! Its report is always that of one round, and so never names a path for an old result.
+//! | module | what it does |
+//! | --- | --- |
+//! | `sizes` | holds the results, for whoever sends |
+//! | `rounds`, `check` | test the paths in turn, at sizes up to the usual one |
+//! | `jumbo` | proves greater sizes on the paths that are busy |
+//! | `notices` | tells peers at once that this node takes less |
+//! | `report` | says all that to the operator |
 
 pub mod check;
+mod jumbo;
+mod notices;
 pub mod report;
+mod rounds;
 pub mod sizes;
 
 use std::collections::BTreeMap;
-use std::mem::take;
 use std::net::SocketAddr;
-use std::time::Duration;
 
-use self::check::{PathCheck, PathWidth};
-use self::report::PathReport;
+use self::check::PathCheck;
+use self::jumbo::Jumbo;
+use self::notices::Notices;
+use self::report::{PathReport, SizeReport};
+use self::rounds::Rounds;
+use self::sizes::USUAL_SIZE;
 use crate::cluster::epoch::ValidatorIndex;
 use crate::io::env::Env;
 use crate::io::outputs::Outputs;
-use crate::time::{Time, ms};
+use crate::time::Time;
 use crate::wire::message::Message;
+use crate::wire::nonce::Nonce;
 use crate::wire::path_probe::PathProbe;
+use crate::wire::peer_clocks::LONGEST_ROUND_TRIP;
 
-/// A round takes this many peers in turn, and at most as many for having been behind narrow paths.
-const PEERS_PER_ROUND: usize = 8;
-/// The pause after a round in which any peer answered.
-const REST: Duration = ms(10_000);
-/// The pause after any other round.
-const SHORT_REST: Duration = ms(1000);
-
+#[derive(Default)]
 pub struct Paths {
-    wake_at: Time,
-    /// The place, among the peers, of the one whose turn is next.
-    turn: usize,
-    /// The checks of the round that is under way.
-    checks: BTreeMap<ValidatorIndex, PathCheck>,
-    /// The peers whose turn it is in that round.
-    in_turn: Vec<ValidatorIndex>,
-    /// The peers of [`PathReport::narrow`].
-    narrow: Vec<ValidatorIndex>,
-    /// Whether the round before has found batches sound. They cost twice what the width does, so this one leaves them out.
-    has_passed_batches: bool,
+    /// Only a node on a real network has rounds.
+    rounds: Option<Rounds>,
+    jumbo: Jumbo,
+    notices: Notices,
+    /// For each member whose path has had less than the usual size, the process with which sizes were last exchanged.
+    told: BTreeMap<ValidatorIndex, u32>,
     report: PathReport,
-}
-
-impl Default for Paths {
-    fn default() -> Self {
-        let (checks, in_turn, narrow, has_passed_batches, report) = Default::default();
-        Self { wake_at: Time::NEVER, turn: 0, checks, in_turn, narrow, has_passed_batches, report }
-    }
 }
 
 impl Paths {
     pub fn start(&mut self, env: &Env, out: &mut Outputs) {
-        (self.wake_at, self.turn) = (env.now, out.rng.u16(..).into());
+        self.rounds = Some(Rounds::new(env, out));
     }
 
-    pub fn wake_at(&self) -> Time {
-        self.wake_at
+    pub fn is_watching(&self) -> bool {
+        self.rounds.is_some()
+    }
+
+    pub fn wake_at(&self, out: &Outputs) -> Time {
+        let rounds = self.rounds.as_ref().map_or(Time::NEVER, |it| it.wake_at(out));
+        rounds.min(self.jumbo.wake_at(out)).min(self.notices.wake_at())
     }
 
     pub fn report(&self) -> &PathReport {
         &self.report
     }
 
+    pub fn sizes(&self, env: &Env, out: &Outputs) -> SizeReport {
+        SizeReport::new(out.sizes.largest(), peers(env, out).into_iter().map(|it| out.sizes.of(it)))
+    }
+
     pub fn tick(&mut self, env: &Env, out: &mut Outputs) {
-        if self.checks.is_empty() {
-            self.begin_round(env, out);
+        let largest = out.sizes.largest();
+        if let Some(rounds) = self.rounds.as_mut().filter(|it| it.wake_at(out) <= env.now) {
+            rounds.tick(env, out, &mut self.report);
+            self.jumbo.lacks_batches = self.report.spoils_batches;
         }
-        for (&peer, check) in &mut self.checks {
-            for probe in check.step() {
-                let message = Message::PathProbe(out.nonce(env), probe);
-                match check.has_heard() {
-                    true => out.send_message(env, peer, &message),
-                    false => out.send_unchallenged(env, peer, &message),
+        self.tell_all_if_changed(env, out, largest);
+        self.jumbo.tick(env, out);
+        self.jumbo.failed.drain(..).for_each(|peer| self.notices.add(peer));
+        self.notices.tick(env, out);
+    }
+
+    pub fn set_limit(&mut self, env: &Env, out: &mut Outputs, size: usize) {
+        let largest = out.sizes.largest();
+        out.sizes.set_limit(size);
+        self.tell_all_if_changed(env, out, largest);
+    }
+
+    /// Nobody need be told that this node takes more than the usual size, since each trial asks.
+    fn tell_all_if_changed(&mut self, env: &Env, out: &Outputs, before: usize) {
+        let largest = out.sizes.largest();
+        if self.rounds.is_some() && (largest < before || (before < largest && before < USUAL_SIZE))
+        {
+            peers(env, out).into_iter().for_each(|peer| self.notices.add(peer));
+        }
+    }
+
+    /// Answers a probe that is authentic and fresh, unless that takes a longer datagram than this node may send.
+    pub fn answer(
+        &self,
+        env: &Env,
+        out: &mut Outputs,
+        from: ValidatorIndex,
+        nonce: Nonce,
+        probe: PathProbe,
+    ) {
+        out.sizes.note_told(from, probe.largest);
+        let echo = probe.echo(out.sizes.largest_from(from));
+        match (Message::PathEcho(nonce, echo), from.is_guest()) {
+            _ if echo.datagram_len > out.sizes.limit() => {}
+            (echo, true) => out.send_message(env, from, &echo),
+            (echo, false) => out.answer_at_any_address(env, from, &echo),
+        }
+    }
+
+    /// Takes the echo of the probe that had `nonce`. An old one may be a replay, and says nothing.
+    pub fn note_echo(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        from: ValidatorIndex,
+        nonce: Nonce,
+        echo: PathProbe,
+    ) {
+        if !(env.now - LONGEST_ROUND_TRIP..=env.now + PathCheck::STEP).contains(&nonce.time()) {
+            return;
+        }
+        let before = out.sizes.largest_from(from);
+        out.sizes.note_told(from, echo.largest);
+        self.notices.note_echo(from, echo.id);
+        self.jumbo.note_echo(env, out, from, echo.id);
+        self.rounds.iter_mut().for_each(|rounds| rounds.note_echo(out, from, echo));
+        if out.sizes.largest_from(from) != before {
+            self.notices.add(from);
+        }
+    }
+
+    /// Lets old proofs lapse, and exchanges sizes with the new processes on small paths.
+    pub fn sweep(&mut self, env: &Env, out: &mut Outputs) {
+        self.jumbo.sweep(env, out);
+        if self.rounds.is_none() {
+            return;
+        }
+        let is_small = out.sizes.largest() < USUAL_SIZE;
+        for peer in if is_small { peers(env, out) } else { out.sizes.small() } {
+            let is_due = match peer.is_guest() {
+                // Nothing shows that an upstream has restarted, or has taken this node for a new guest.
+                true => out.may_ask(peer) && usize::from(out.sizes.largest_from(peer)) < USUAL_SIZE,
+                false => {
+                    let process = out.lines.process_of(peer);
+                    self.told.insert(peer, process).unwrap_or(0) != process
                 }
+            };
+            if is_due {
+                self.notices.add(peer);
             }
-        }
-        self.wake_at = env.now + PathCheck::STEP;
-        if self.checks.values().all(PathCheck::is_over) {
-            self.end_round(env, out);
-            self.wake_at = env.now + if self.report.checked() > 0 { REST } else { SHORT_REST };
-        }
-    }
-
-    fn begin_round(&mut self, env: &Env, out: &mut Outputs) {
-        let peers = peers(env, out);
-        // Neighbours in the list may share a site, so a round's peers are spread over all of it.
-        let count = peers.len().min(PEERS_PER_ROUND);
-        let places = (0..count).map(|nth| (self.turn + nth * peers.len() / count) % peers.len());
-        self.in_turn = places.map(|place| peers[place]).collect();
-        self.turn += 1;
-        let again = self.narrow.iter().filter(|peer| peers.contains(peer)).take(PEERS_PER_ROUND);
-        for &peer in again.chain(&self.in_turn) {
-            let mut check = PathCheck::new(env.now, out.rng.u64(..));
-            check.tries_batches = !self.has_passed_batches;
-            self.checks.insert(peer, check);
-        }
-    }
-
-    fn end_round(&mut self, env: &Env, out: &Outputs) {
-        let checks = take(&mut self.checks);
-        let found = |width| checks.iter().filter(move |(_, check)| check.width() == Some(width));
-        self.narrow = found(PathWidth::Narrow).map(|(&peer, _)| peer).collect();
-        let addresses = self.narrow.iter().filter_map(|&it| address(env, out, it)).collect();
-        let are_spoilt = PathCheck::are_batches_spoilt(checks.values());
-        self.has_passed_batches = are_spoilt == Some(false);
-        let spoils_batches = are_spoilt.unwrap_or(self.report.spoils_batches);
-        self.report = PathReport {
-            spoils_batches,
-            ..PathReport::new(found(PathWidth::Wide).count(), addresses)
-        };
-        // Peers that were chosen for their narrow paths say nothing of the others, who may only be down.
-        let narrow_in_turn = self.in_turn.iter().filter(|peer| self.narrow.contains(peer));
-        self.report.is_own_link &= narrow_in_turn.count() > 1;
-    }
-
-    /// Takes an echo. Those that were still on their way when their round ended are of no use.
-    pub fn note_echo(&mut self, from: ValidatorIndex, echo: PathProbe) {
-        if let Some(check) = self.checks.get_mut(&from) {
-            check.note_echo(echo);
         }
     }
 
     pub fn forget_peer(&mut self, peer: ValidatorIndex) {
-        self.checks.remove(&peer);
-        self.narrow.retain(|&narrow| narrow != peer);
+        self.rounds.iter_mut().for_each(|rounds| rounds.forget_peer(peer));
+        self.jumbo.forget_peer(peer);
+        self.notices.forget_peer(peer);
+        self.told.remove(&peer);
+    }
+}
+
+/// Sends a probe. The shortest may go to a silent address, and costs it no more of its allowance than its length (T4).
+fn send(env: &Env, out: &mut Outputs, peer: ValidatorIndex, probe: PathProbe) {
+    let message = Message::PathProbe(out.nonce(env), probe);
+    match probe.datagram_len > PathProbe::LEAST_BYTES {
+        true => out.send_message(env, peer, &message),
+        false => out.send_unchallenged(env, peer, &message),
     }
 }
 

@@ -1,18 +1,58 @@
 //! What the checks of several paths add up to, and how an operator is told.
 
+use std::collections::BTreeMap;
+use std::fmt;
 use std::net::SocketAddr;
 
-use crate::wire::packet::MAX_DATAGRAM_BYTES;
+use crate::paths::sizes::{LEAST_SIZE, USUAL_SIZE};
 
 /// How many of the peers behind narrow paths a text names.
 const NAMED: usize = 5;
 
-/// Which of the paths that were checked together carry full-size datagrams. Silent peers are left out.
+/// The sizes of a node's paths. A size is the most bytes in a datagram, without its IP and UDP headers.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct SizeReport {
+    /// The most that the node sends or wants: the least of what its interface carries, what its config allows, and
+    /// what most of its paths have been found to carry.
+    pub largest: usize,
+    /// How many of its paths have each size. They are those to its upstreams, or else to the other members.
+    pub paths: BTreeMap<usize, usize>,
+}
+
+impl SizeReport {
+    /// The report on paths of these `sizes`.
+    pub fn new(largest: usize, sizes: impl Iterator<Item = usize>) -> Self {
+        let mut paths = BTreeMap::new();
+        sizes.for_each(|size| *paths.entry(size).or_default() += 1);
+        Self { largest, paths }
+    }
+
+    /// How many paths have less than the usual size, so that a whole shred takes two datagrams.
+    pub fn small(&self) -> usize {
+        self.paths.range(..USUAL_SIZE).map(|(_, count)| count).sum()
+    }
+
+    /// How many have more.
+    pub fn jumbo(&self) -> usize {
+        self.paths.range(USUAL_SIZE + 1..).map(|(_, count)| count).sum()
+    }
+}
+
+impl fmt::Display for SizeReport {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "datagrams of up to {} bytes", self.largest)?;
+        self.paths.iter().rev().try_for_each(|(size, count)| {
+            write!(f, "; {size} on {count} path{}", if *count == 1 { "" } else { "s" })
+        })
+    }
+}
+
+/// Which of the paths that were checked together carry datagrams of their sizes. Silent peers are left out.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct PathReport {
     /// How many paths carry them both ways.
     pub wide: usize,
-    /// The peers whose paths carry short datagrams, and lose full-size ones.
+    /// The peers whose paths carry short datagrams, and lose even those of the least size. No block passes those.
     pub narrow: Vec<SocketAddr>,
     /// Whether the fault is in this node's own link: several paths are narrow, and none is wide.
     pub is_own_link: bool,
@@ -45,7 +85,7 @@ impl PathReport {
         let first = self.narrow.first()?.ip().to_canonical();
         let named = Vec::from_iter(self.narrow.iter().take(NAMED).map(SocketAddr::to_string));
         let (named, narrow, checked) = (named.join(", "), self.narrow.len(), self.checked());
-        let lost = format!("datagrams of {MAX_DATAGRAM_BYTES} bytes are lost, and short ones pass");
+        let lost = format!("datagrams of {LEAST_SIZE} bytes are lost, and short ones pass");
         let cause = match self {
             Self { is_own_link: true, .. } => format!(
                 "the MTU of this node's own link is too small: {lost}, on all {checked} paths checked"
@@ -58,7 +98,7 @@ impl PathReport {
                  paths checked"
             ),
         };
-        let mtu = MAX_DATAGRAM_BYTES + if first.is_ipv4() { 28 } else { 48 };
+        let mtu = LEAST_SIZE + if first.is_ipv4() { 28 } else { 48 };
         let fix = format!(
             "find the hop, often a tunnel, with `tracepath {first}`, and raise its MTU to {mtu} or \
              route around it"

@@ -26,12 +26,13 @@ pub fn size_at_mtu(mtu: usize, is_ipv4: bool) -> usize {
     mtu.saturating_sub(if is_ipv4 { 28 } else { 48 })
 }
 
-fn useful(size: usize) -> u16 {
+/// What a node makes of an interface that carries `size`.
+pub fn useful_size(size: usize) -> u16 {
     let most = if size < LEAST_JUMBO_SIZE { USUAL_SIZE } else { GREATEST_SIZE };
     size.clamp(LEAST_SIZE, most) as u16
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 struct Path {
     told: u16,
     found: u16,
@@ -52,7 +53,7 @@ pub struct Sizes {
     /// What the interface carries and the operator allows.
     limit: usize,
     /// Whether most paths have been found to lose the usual size.
-    is_link_narrow: bool,
+    pub(super) is_link_narrow: bool,
     /// An ordinary network leaves this empty.
     unusual: FxHashMap<ValidatorIndex, Path>,
     /// The peers whose traffic has paid for a trial of a jumbo size.
@@ -79,25 +80,23 @@ impl Sizes {
     /// Notes that `peer` has been sent `bytes` in shreds that could have shared datagrams. Only such traffic has a jumbo size tried (W8).
     #[inline]
     pub fn note_packable(&mut self, peer: ValidatorIndex, bytes: usize) {
-        if self.limit > USUAL_SIZE
-            && let Some(path) = self.unusual.get_mut(&peer)
-            && usize::from(path.told) > USUAL_SIZE
-            && path.bytes_before_trial > 0
-        {
-            path.bytes_before_trial = path.bytes_before_trial.saturating_sub(bytes as u32);
-            self.due_for_trial.extend((path.bytes_before_trial == 0).then_some(peer));
+        if self.largest() > USUAL_SIZE && !peer.is_guest() {
+            let left = &mut self.unusual.entry(peer).or_insert(USUAL_PATH).bytes_before_trial;
+            if std::mem::replace(left, left.saturating_sub(bytes as u32)) > 0 && *left == 0 {
+                self.due_for_trial.insert(peer);
+            }
         }
     }
 
     /// Whether [`Self::note_packable`] has any use for traffic to `peer`.
     pub(crate) fn awaits_traffic(&self, peer: ValidatorIndex) -> bool {
-        let path = self.path(peer);
-        self.limit.min(path.told.into()) > USUAL_SIZE && path.bytes_before_trial > 0
+        self.largest() > USUAL_SIZE && self.path(peer).bytes_before_trial > 0
     }
 
     /// Has the size of a path tested soon, since most datagrams to `peer` are lost (W9).
     pub fn suspect(&mut self, peer: ValidatorIndex) {
         self.suspects.insert(peer);
+        self.due_for_trial.extend((self.of(peer) > USUAL_SIZE).then_some(peer));
     }
 
     /// The most bytes in any datagram that this node sends or wants.
@@ -113,15 +112,58 @@ impl Sizes {
         (self.largest() as u16).min(if is_capped { path.found } else { u16::MAX })
     }
 
-    /// Takes what `peer` has told in an authentic and fresh message.
-    pub fn note_told(&mut self, peer: ValidatorIndex, largest: u16) {
+    /// What the interface carries and the operator allows.
+    pub(super) fn limit(&self) -> usize {
+        self.limit
+    }
+
+    /// The size of a path if it carries whatever both its ends take.
+    pub(super) fn greatest_with(&self, peer: ValidatorIndex) -> usize {
+        self.largest().min(self.path(peer).told.into())
+    }
+
+    /// The peers that have told less than the usual size, or whose paths have been found to lose it.
+    pub(super) fn small(&self) -> Vec<ValidatorIndex> {
+        let paths = self.unusual.iter().filter(|(_, it)| it.told.min(it.found) < USUAL_PATH.found);
+        paths.map(|(&peer, _)| peer).collect()
+    }
+
+    /// The peers whose paths this node has found to lose the usual size.
+    pub(super) fn lowered(&self) -> BTreeSet<ValidatorIndex> {
+        let paths = self.unusual.iter().filter(|(_, path)| usize::from(path.found) < USUAL_SIZE);
+        paths.map(|(&peer, _)| peer).collect()
+    }
+
+    /// Takes what `peer` has told in a probe or an echo.
+    pub(super) fn note_told(&mut self, peer: ValidatorIndex, largest: u16) {
         self.change(peer, |path| {
-            path.told = useful(largest.into());
-            if path.found > path.told.max(USUAL_SIZE as u16) {
+            path.told = useful_size(largest.into());
+            if path.found > path.told {
                 // A jumbo size that has been out of use must be proved anew.
-                (path.found, path.bytes_before_trial) = (USUAL_SIZE as u16, BYTES_BEFORE_TRIAL);
+                path.found = path.found.min(USUAL_PATH.found);
             }
         });
+    }
+
+    /// Notes that a path carries `size`, which is the least or a jumbo size, and no more.
+    pub(super) fn note_found(&mut self, peer: ValidatorIndex, size: usize) {
+        self.change(peer, |path| path.found = size as u16);
+    }
+
+    /// Notes that a path carries as much of the usual size as its ends take.
+    pub(super) fn note_usual(&mut self, peer: ValidatorIndex) {
+        self.change(peer, |path| path.found = path.found.max(USUAL_PATH.found));
+    }
+
+    pub(super) fn end_jumbo(&mut self, peer: ValidatorIndex, has_failed: bool) {
+        self.change(peer, |path| {
+            (path.found, path.refuses_jumbo) = (path.found.min(USUAL_PATH.found), has_failed);
+        });
+    }
+
+    /// Has the next trial of a jumbo size wait until the path has carried so many `bytes`.
+    pub(super) fn put_off_trial(&mut self, peer: ValidatorIndex, bytes: usize) {
+        self.change(peer, |path| path.bytes_before_trial = BYTES_BEFORE_TRIAL.max(bytes as u32));
     }
 
     #[inline]
@@ -132,14 +174,14 @@ impl Sizes {
     fn change(&mut self, peer: ValidatorIndex, edit: impl FnOnce(&mut Path)) {
         let mut path = *self.path(peer);
         edit(&mut path);
-        match [path.told, path.found] == [USUAL_SIZE as u16; 2] && !path.refuses_jumbo {
+        match path == USUAL_PATH {
             true => self.unusual.remove(&peer),
             false => self.unusual.insert(peer, path),
         };
     }
 
-    pub(crate) fn set_limit(&mut self, size: usize) {
-        self.limit = useful(size).into();
+    pub(super) fn set_limit(&mut self, size: usize) {
+        self.limit = useful_size(size).into();
     }
 
     pub(crate) fn forget_peer(&mut self, peer: ValidatorIndex) {

@@ -11,10 +11,9 @@ use crate::wire::fields::{array, slot};
 use crate::wire::introduction::Introduction;
 use crate::wire::lease::{Follow, Offer, Trace};
 use crate::wire::nonce::{Nonce, ProcessId};
-use crate::wire::packet::MAX_DATAGRAM_BYTES;
 use crate::wire::packet::{Body, Route};
 use crate::wire::part::Part;
-use crate::wire::path_probe::PathProbe;
+use crate::wire::path_probe::{PathProbe, ProbeWay};
 use crate::wire::receipt::Receipt;
 use crate::wire::relay_map::{RelayMapId, RelayMapPart};
 use crate::wire::shown::Shown;
@@ -77,7 +76,7 @@ pub enum Message {
     Receipt(Receipt),
     /// Signed headers, to be compared or as part of a proof.
     Shown(Shown),
-    /// Send this back, so that I know that datagrams of its length pass both ways.
+    /// Echo this, so that I know that datagrams of its length pass.
     PathProbe(Nonce, PathProbe),
     /// The answer.
     PathEcho(Nonce, PathProbe),
@@ -232,7 +231,11 @@ impl Body {
     pub fn batching(&self) -> Batching {
         let Self::Message(bytes) = self else { return Batching::IfSound };
         match bytes.first() {
-            Some(&PATH_PROBE) if self.wire_len() == MAX_DATAGRAM_BYTES => Batching::OnTrial,
+            Some(&PATH_PROBE)
+                if bytes.get(PathProbe::WAY_AT) == Some(&(ProbeWay::Batched as u8)) =>
+            {
+                Batching::OnTrial
+            }
             Some(&(PATH_PROBE | PATH_ECHO)) => Batching::Never,
             _ => Batching::IfSound,
         }

@@ -6,6 +6,7 @@ use bytes::{Buf, BufMut};
 use kestrel_shred::{BlockId, BlockRef, Lane, PublicKey, Slot};
 
 use crate::cluster::epoch::{EpochSpec, Validator};
+use crate::cluster::features::Features;
 use crate::wire::fields::{array, slot};
 
 /// The most epochs that one [`Decided`] lists.
@@ -169,7 +170,8 @@ impl EpochPart {
     }
 
     pub(super) fn write_to(&self, out: &mut Vec<u8>) {
-        let EpochSpec { first_slot, last_slot, validators, leaders, max_block_bytes } = &self.spec;
+        let EpochSpec { first_slot, last_slot, validators, leaders, max_block_bytes, .. } =
+            &self.spec;
         [first_slot.0, last_slot.0, self.digest].into_iter().for_each(|it| out.put_u64_le(it));
         let max_block_bytes = max_block_bytes.map_or(u32::MAX, |bytes| bytes as u32);
         [self.number, self.count, max_block_bytes].into_iter().for_each(|it| out.put_u32_le(it));
@@ -186,6 +188,7 @@ impl EpochPart {
             out.put_slice(address.as_bytes());
         }
         leaders.iter().for_each(|key| out.put_slice(&key.0));
+        out.put_slice(&self.spec.later_fields());
     }
 
     pub(super) fn read(rest: &mut &[u8]) -> Option<Self> {
@@ -197,7 +200,18 @@ impl EpochPart {
         let [validators, leaders] = array(rest)?;
         let validators = (0..validators).map(|_| read_validator(rest)).collect::<Option<_>>()?;
         let leaders = (0..leaders).map(|_| array(rest).map(PublicKey)).collect::<Option<_>>()?;
-        let spec = EpochSpec { first_slot, last_slot, validators, leaders, max_block_bytes };
+        let mut spec = EpochSpec {
+            leaders,
+            max_block_bytes,
+            ..EpochSpec::new(first_slot..=last_slot, validators)
+        };
+        if !rest.is_empty() {
+            spec.features = Features(rest.try_get_u64_le().ok()?);
+            spec.slot_ms = Some(rest.try_get_u32_le().ok()?).filter(|&it| it != 0);
+            spec.start_unix_ms = Some(rest.try_get_u64_le().ok()?).filter(|&it| it != u64::MAX);
+            // Each part has one encoding.
+            (!spec.later_fields().is_empty()).then_some(())?;
+        }
         (number < count).then_some(Self { digest, number, count, spec })
     }
 }

@@ -122,6 +122,15 @@ pub fn enable_gro(socket: &UdpSocket) -> bool {
     set_option(socket, libc::SOL_UDP, libc::UDP_GRO, 1)
 }
 
+/// Has no datagram fragmented, here or on the way, since the loss of any fragment loses all of it, and fills the receiver's
+/// memory for fragments. Only the interface then limits what is sent, and no ICMP message, which anyone can forge.
+pub fn forbid_fragments(socket: &UdpSocket) {
+    // An IPv6 socket needs all three, since it sends IPv4 too. An IPv4 socket refuses the last two.
+    set_option(socket, libc::SOL_IP, libc::IP_MTU_DISCOVER, libc::IP_PMTUDISC_PROBE);
+    set_option(socket, libc::SOL_IPV6, libc::IPV6_MTU_DISCOVER, libc::IPV6_PMTUDISC_PROBE);
+    set_option(socket, libc::SOL_IPV6, libc::IPV6_DONTFRAG, 1);
+}
+
 /// Has each received message say to which of this machine's addresses it was sent.
 pub fn report_destinations(socket: &UdpSocket) -> io::Result<()> {
     let is_set = match socket.local_addr()? {
@@ -150,6 +159,7 @@ pub fn open_twin(receiver: &UdpSocket) -> io::Result<UdpSocket> {
     // The kernel may look at any socket of the port to decide whether it joins arriving datagrams.
     let twin = UdpSocket::from(twin);
     enable_gro(&twin);
+    forbid_fragments(&twin);
     Ok(twin)
 }
 

@@ -33,6 +33,8 @@ pub fn enable_gro(_: &UdpSocket) -> bool {
     false
 }
 
+pub fn forbid_fragments(_: &UdpSocket) {}
+
 pub fn report_destinations(_: &UdpSocket) -> io::Result<()> {
     Ok(())
 }

@@ -129,6 +129,7 @@ impl Socket {
         may_have_twins: bool,
     ) -> io::Result<Self> {
         let (address, udp) = (udp.local_addr()?, Arc::new(udp));
+        os::forbid_fragments(&udp);
         if address.ip().is_unspecified() {
             os::report_destinations(&udp)?;
         }

@@ -321,7 +321,7 @@ fn whole_job(epoch: &Epoch) -> u128 {
 
 /// The load that a link of `mbit` may be given, out of [`ONE`].
 fn limit_by_link(cluster: &Cluster, epoch: &Epoch, mbit: Option<u32>) -> u64 {
-    let slot_ms = cluster.clock().slot_len.as_millis();
+    let slot_ms = epoch.slot_len().as_millis();
     let bits_per_mbit = slot_ms * 10 * u128::from(cluster.settings().link_cap_percent);
     let per_mbit = bits_per_mbit * u128::from(ONE) / u128::from(stream_bits_per_slot(epoch));
     (per_mbit * u128::from(mbit.unwrap_or(UNDECLARED_LINK_MBIT))).min(whole_job(epoch)) as u64

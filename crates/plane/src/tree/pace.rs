@@ -90,5 +90,5 @@ pub fn nominal_stream(cluster: &Cluster, slot: Slot) -> Rate {
 /// The rate of every shred of the largest block in every lane.
 fn full_blocks(cluster: &Cluster, slot: Slot) -> Rate {
     let bits = stream_bits_per_slot(cluster.epoch(slot)) * cluster.lanes().count() as u64;
-    Rate(bits).times(1.0 / cluster.clock().slot_len.as_secs_f64())
+    Rate(bits).times(1.0 / cluster.epoch(slot).slot_len().as_secs_f64())
 }

@@ -182,7 +182,7 @@ impl Protocol {
         self.broadcast.is_capacity_measured(&self.link, now)
     }
 
-    /// Has the node check, from now on, that the paths to its peers carry full-size datagrams. A driver with a
+    /// Has the node check, from now on, how long a datagram the path to each peer carries. A driver with a
     /// real network should call this. The node echoes its peers' probes either way.
     pub fn watch_paths(&mut self) {
         self.link.watch_paths();

@@ -19,6 +19,9 @@ fn epoch(first: u64, max_block_bytes: Option<usize>) -> EpochSpec {
         validators,
         leaders,
         max_block_bytes,
+        features: Default::default(),
+        slot_ms: None,
+        start_unix_ms: None,
     }
 }
 

@@ -17,6 +17,9 @@ fn epoch(first: u64, leader: usize) -> EpochSpec {
         validators,
         leaders: vec![key(leader).public()],
         max_block_bytes: None,
+        features: Default::default(),
+        slot_ms: None,
+        start_unix_ms: None,
     }
 }
 

@@ -540,6 +540,9 @@ fn epoch(first_slot: u64, members: &[usize]) -> EpochSpec {
         first_slot: Slot(first_slot),
         last_slot: Slot(FAR),
         max_block_bytes: None,
+        features: Default::default(),
+        slot_ms: None,
+        start_unix_ms: None,
         validators,
         leaders,
     }

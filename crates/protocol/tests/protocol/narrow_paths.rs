@@ -1,6 +1,8 @@
-//! Paths that lose full-size datagrams, and pass short ones.
+//! Paths that lose even datagrams of the least size, and pass short ones.
 
-use kestrel_protocol::{Batching, Body, MAX_DATAGRAM_BYTES, Message, Nonce, PathProbe, PathReport};
+use kestrel_protocol::{
+    Batching, Body, MAX_DATAGRAM_BYTES, Message, Nonce, PathProbe, PathReport, ProbeWay,
+};
 
 use crate::followers::{follower, open_net};
 use crate::net::*;
@@ -9,7 +11,7 @@ use crate::traffic::message;
 /// A round with a narrow path and the rest before it take less than this.
 const ROUND_MS: u64 = 16_000;
 
-fn watching(mut net: Net) -> Net {
+pub fn watching(mut net: Net) -> Net {
     (0..net.nodes.len()).for_each(|node| net.with(node, |it, _| it.watch_paths()));
     net
 }
@@ -17,7 +19,7 @@ fn watching(mut net: Net) -> Net {
 /// Drops the long datagrams between the senders and receivers that `is_narrow` picks.
 fn narrow(net: &mut Net, is_narrow: fn(usize, usize) -> bool) {
     net.meddler = Box::new(move |from, to, body| {
-        (body.wire_len() <= 1392 || !is_narrow(from, to)).then_some(body)
+        (body.wire_len() <= 1200 || !is_narrow(from, to)).then_some(body)
     });
 }
 
@@ -25,7 +27,7 @@ fn report(net: &Net, node: usize) -> PathReport {
     net.nodes[node].protocol.paths().clone()
 }
 
-fn is_of_a_check(body: &Body) -> bool {
+pub fn is_of_a_check(body: &Body) -> bool {
     matches!(message(body), Some(Message::PathProbe(..) | Message::PathEcho(..)))
 }
 
@@ -141,7 +143,11 @@ fn a_probe_draws_one_echo_of_its_own_length_however_often_it_is_replayed() {
     for len in [0, 548, MAX_DATAGRAM_BYTES] {
         let mut net = Net::of(2);
         net.run(2000);
-        let probe = Message::PathProbe(Nonce::at(net.now), PathProbe::new(7, len)).encode();
+        let probe = Message::PathProbe(
+            Nonce::at(net.now),
+            PathProbe::new(7, ProbeWay::Mirrored, 1452, len),
+        )
+        .encode();
         net.record();
         (0..10).for_each(|_| net.inject(0, 1, probe.clone()));
         net.run(100);

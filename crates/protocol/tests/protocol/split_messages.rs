@@ -1,6 +1,8 @@
 //! Messages that do not fit their paths.
 
-use kestrel_protocol::{Body, Counter, LEAST_SIZE, Message, Nonce, PathProbe, Request, Split};
+use kestrel_protocol::{
+    Body, Counter, LEAST_SIZE, Message, Nonce, PathProbe, ProbeWay, Request, Split,
+};
 use kestrel_shred::Slot;
 
 use crate::net::*;
@@ -61,7 +63,11 @@ fn parts_wait_for_a_second_and_within_a_bound() {
 #[test]
 fn a_split_message_that_holds_a_part_is_malformed() {
     let mut net = running();
-    let inner = parts(1, &Message::PathProbe(Nonce::at(net.now), PathProbe::new(0, 100))).remove(0);
+    let inner = parts(
+        1,
+        &Message::PathProbe(Nonce::at(net.now), PathProbe::new(0, ProbeWay::Alone, 0, 100)),
+    )
+    .remove(0);
     answers(&mut net, parts(2, &message(&inner).unwrap()));
     assert_eq!(net.nodes[1].count(Counter::PacketMalformed), 1);
 }

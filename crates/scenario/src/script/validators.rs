@@ -69,6 +69,9 @@ impl Script {
             validators: self.validators(epoch, offline_address),
             leaders: self.listed_leaders(epoch),
             max_block_bytes: None,
+            features: Default::default(),
+            slot_ms: None,
+            start_unix_ms: None,
         }
     }
 

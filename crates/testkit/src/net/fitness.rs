@@ -53,7 +53,7 @@ impl Net {
 
     /// Runs for this long, with a block in each slot. Returns the last of them, which has had 100 ms to arrive.
     pub fn grow_for(&mut self, mut tip: BlockRef, millis: u64) -> BlockRef {
-        let (clock, end) = (*self.cluster.clock(), self.now + crate::net::ms(millis));
+        let (clock, end) = (self.cluster.clock().clone(), self.now + crate::net::ms(millis));
         for slot in clock.next_after(self.now).0..clock.next_after(end - crate::net::ms(100)).0 {
             tip = self.publish(slot, Some(tip), b"the chain grows");
         }

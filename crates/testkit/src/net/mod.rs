@@ -563,7 +563,8 @@ impl Net {
     }
 
     pub fn run_to_slot(&mut self, slot: u64) {
-        self.run_until(self.cluster.clock().start(self.cluster.lanes().slot_of(Slot(slot))));
+        let clock = self.nodes[0].protocol.cluster().clock().with_wall_offset(Default::default());
+        self.run_until(clock.start(self.cluster.lanes().slot_of(Slot(slot))));
     }
 
     /// The sets that the leader of `slot` would make of `block`.
