@@ -16,7 +16,7 @@ pub use crate::cluster::path_keys::PathKeys;
 use crate::cluster::path_keys::{Sealer, mac, shred_tag};
 use crate::time::Time;
 use crate::wire::class::Class;
-use crate::wire::datagram::{Datagram, Enveloped, Frame};
+use crate::wire::datagram::{Datagram, Enveloped, Frame, Head};
 use crate::wire::greeting::{Greeting, GreetingStep};
 use crate::wire::moves::Move;
 use crate::wire::packet::{Body, GREETING, KeyPrefix, Packet, PairKey};
@@ -163,6 +163,11 @@ impl Authenticator {
     /// Gives `datagram`, which is for `to`, the tag that fits its head and its frames as they are. That is for test rigs.
     pub fn reseal(&self, to: ValidatorIndex, datagram: Datagram) -> Datagram {
         self.sealer(to).seal_head(datagram)
+    }
+
+    /// The same for the bytes of a well-formed `datagram`, which get this `head`.
+    pub fn reseal_bytes(&self, to: ValidatorIndex, head: Head, datagram: &mut [u8]) {
+        head.seal_over(&self.sealer(to).key, datagram);
     }
 
     pub(crate) fn sealer(&self, to: ValidatorIndex) -> Sealer {

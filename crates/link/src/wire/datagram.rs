@@ -53,6 +53,7 @@ impl Head {
         (now.0 / 1000) as u32
     }
 
+    #[inline]
     fn to_bytes(self) -> [u8; HEAD_BYTES] {
         let mut bytes = [0; HEAD_BYTES];
         let mut out = bytes.as_mut_slice();
@@ -66,6 +67,7 @@ impl Head {
         bytes
     }
 
+    #[inline]
     fn read(&[_, class, ref rest @ ..]: &[u8; HEAD_BYTES]) -> Option<Self> {
         let mut rest = rest.as_slice();
         Some(Self {
@@ -87,10 +89,17 @@ impl Head {
         write_frames: impl FnOnce(&mut Vec<u8>),
     ) {
         let start = out.len();
-        out.extend_from_slice(&self.to_bytes());
+        out.extend_from_slice(&[0; HEAD_BYTES]);
         write_frames(out);
-        let tag = RawDatagram { head: self, bytes: &out[start..] }.tag_under(key);
-        out[start + TAGGED_HEAD_BYTES..][..TAG_BYTES].copy_from_slice(&tag.to_le_bytes());
+        self.seal_over(key, &mut out[start..]);
+    }
+
+    /// Writes it over the head of a well-formed `datagram`, with the tag that fits.
+    #[inline]
+    pub(crate) fn seal_over(self, key: &PairKey, datagram: &mut [u8]) {
+        datagram[..HEAD_BYTES].copy_from_slice(&self.to_bytes());
+        let tag = RawDatagram { head: self, bytes: datagram }.tag_under(key);
+        datagram[TAGGED_HEAD_BYTES..HEAD_BYTES].copy_from_slice(&tag.to_le_bytes());
     }
 }
 

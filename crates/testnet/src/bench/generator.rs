@@ -166,6 +166,7 @@ impl Generator<'_> {
                 joined.extend_from_slice(&part.bytes[send.bytes.clone()]);
                 parts.extend(entry(part));
                 if !self.stage.gro || parts.keys().next().is_none_or(|it| it.0 != send.run()) {
+                    self.stage.stamp(send.from, &mut joined, send.datagram_len);
                     for run in joined.chunks(GsoBatch::MAX_DATAGRAMS * send.datagram_len) {
                         self.peers.send(self.stage, send.from, run, send.datagram_len)?;
                         runs += 1;

@@ -222,6 +222,7 @@ impl<'a> Sweeper<'a> {
                 arrivals.push(Arrival { to, at, content: Content::Bad });
                 continue;
             };
+            self.stage.node_process.store(datagram.head.from, Relaxed);
             let contents = datagram.into_packets().map(|packet| match packet.body {
                 Body::Message(it) => Message::parse(&it).map_or(Content::Bad, Content::Message),
                 shred => Content::Shred(shred),

@@ -2,12 +2,13 @@
 
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, UNIX_EPOCH};
 
 use kestrel_node::net::usual_width;
 use kestrel_protocol::{
-    Authenticator, Body, Class, Cluster, Datagram, Message, RelayMapPart, Request, Settings, Time,
-    ValidatorFile, ValidatorIndex, Width, class_of,
+    Authenticator, Body, Class, Cluster, Datagram, Enveloped, Head, Message, RawDatagram,
+    RelayMapPart, Request, Settings, Time, ValidatorFile, ValidatorIndex, Width, class_of,
 };
 use kestrel_shred::Slot;
 use rayon::prelude::*;
@@ -30,13 +31,16 @@ pub(super) struct Link {
     /// A cluster of just the node and this validator, so that only one pair key has to be computed.
     pair: Cluster,
     authenticator: Authenticator,
+    /// The number of its next datagram of each class. That of messages is the last.
+    numbers: [AtomicU64; Width::MAX.get() + 1],
 }
 
 impl Link {
     fn new(cast: &Cast, node: usize, peer: usize) -> Option<Self> {
         let both = vec![cast.validators[node].clone(), cast.validators[peer].clone()];
         let pair = Cluster::new(ValidatorFile::new(CLUSTER, 0, both)).ok()?;
-        Some(Self { authenticator: Authenticator::new(&pair, cast.keys[peer].clone()), pair })
+        let authenticator = Authenticator::new(&pair, cast.keys[peer].clone());
+        Some(Self { authenticator, pair, numbers: Default::default() })
     }
 
     pub fn seal(&self, body: Body) -> Datagram {
@@ -82,6 +86,8 @@ pub(super) struct Stage<'a> {
     links: Vec<Option<Link>>,
     /// What each played leader does, in the order in which they lead.
     timetables: Vec<Timetable>,
+    /// The short id of the node's process, once a datagram has shown it.
+    pub node_process: AtomicU32,
 }
 
 impl<'a> Stage<'a> {
@@ -116,6 +122,7 @@ impl<'a> Stage<'a> {
             stripes,
             links,
             timetables,
+            node_process: 0.into(),
         })
     }
 
@@ -141,6 +148,21 @@ impl<'a> Stage<'a> {
     /// The class of the datagram in which a peer sends `body`, once it knows the node's width.
     pub fn class_of(&self, body: &Body) -> Class {
         class_of(&self.cluster, body).map_or(Class::MESSAGES, |it| it.modulo(self.width))
+    }
+
+    /// Numbers and times the datagrams of `len` bytes that `peer` sends now, with the gaps that the loss would leave.
+    pub fn stamp(&self, peer: ValidatorIndex, datagrams: &mut [u8], len: usize) {
+        let (link, to, time) =
+            (self.link(peer), self.node_process.load(Relaxed), Head::time_of(now()));
+        for datagram in datagrams.chunks_mut(len) {
+            let lost = std::iter::repeat_with(fastrand::f64).take_while(|&it| it < self.cast.loss);
+            let lost = lost.count() as u64;
+            let head = *RawDatagram::parse(datagram).expect("it was sealed here").head();
+            let next = &link.numbers[Width::MAX.get().min(head.class.get().into())];
+            let number = next.fetch_add(lost + 1, Relaxed) + lost;
+            let head = Head { from: 1, to, number, time, ..head };
+            link.authenticator.reseal_bytes(ValidatorIndex(0), head, datagram);
+        }
     }
 
     /// What the leader of `slot` does.
