@@ -406,7 +406,8 @@ impl Link {
         self.votes
             .wake_at()
             .min(self.out.guests_wake_at(&self.env))
-            .min(self.paths.wake_at(&self.out))
+            // What has just fallen due must not look overdue, which the layers above take for a starved processor.
+            .min(self.paths.wake_at(&self.out).max(self.env.now))
             .min(self.moves.wake_at())
     }
 

@@ -15,6 +15,7 @@ use std::net::SocketAddr;
 
 use kestrel_shred::{PublicKey, Slot};
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 use crate::cluster::epoch::{Validator, ValidatorIndex};
 use crate::wire::packet::KeyPrefix;
@@ -32,8 +33,6 @@ pub(super) struct Holder {
     pub(super) transport_key: PublicKey,
     /// A transport key that is listed for it, and a later epoch's under which it has answered instead (M7).
     pub(super) found_under: Option<(PublicKey, PublicKey)>,
-    /// The first slot from which it is in no epoch, if it has left.
-    pub(super) left_at: Option<Slot>,
 }
 
 /// There are as many indices as were ever held or released at one time.
@@ -42,11 +41,13 @@ pub(super) struct Directory {
     /// By index: the key of its latest holder.
     keys: Vec<PublicKey>,
     holders: Vec<Holder>,
+    /// The first slot from which it is in no epoch, if it has left. Every datagram reads this, so it is kept dense.
+    left_at: Vec<Option<Slot>>,
     /// The indices that are held.
     indices: BTreeMap<PublicKey, ValidatorIndex>,
     /// The holders whose transport keys start with each prefix, in order of taking them. There is one,
     /// unless somebody has listed another's key, or one that is made to look like it.
-    senders: FxHashMap<KeyPrefix, Vec<ValidatorIndex>>,
+    senders: FxHashMap<KeyPrefix, SmallVec<[ValidatorIndex; 1]>>,
     free: BTreeSet<ValidatorIndex>,
 }
 
@@ -60,7 +61,6 @@ impl Directory {
             latest_transport_key: transport_key,
             transport_key,
             found_under: None,
-            left_at: None,
         };
         if let Some(&index) = self.indices.get(&key) {
             let known = &mut self.holders[index.get()];
@@ -70,14 +70,17 @@ impl Directory {
                 found_under: known.found_under,
                 ..holder
             };
+            self.left_at[index.get()] = None;
             return index;
         }
         let index = self.free.pop_first().unwrap_or_else(|| {
             self.keys.push(key);
             self.holders.push(holder);
+            self.left_at.push(None);
             ValidatorIndex(self.keys.len() as u32 - 1)
         });
         (self.keys[index.get()], self.holders[index.get()]) = (key, holder);
+        self.left_at[index.get()] = None;
         self.indices.insert(key, index);
         self.add_sender(index);
         index
@@ -116,7 +119,7 @@ impl Directory {
     fn remove_sender(&mut self, index: ValidatorIndex) {
         let prefix = KeyPrefix::from(&self.holder(index).transport_key);
         let namesakes = self.senders.entry(prefix).or_default();
-        namesakes.retain(|&namesake| namesake != index);
+        namesakes.retain(|&mut namesake| namesake != index);
         if namesakes.is_empty() {
             self.senders.remove(&prefix);
         }
@@ -124,7 +127,7 @@ impl Directory {
 
     /// Notes that everyone has left by `slot`, except for those who are enrolled again after this.
     pub(super) fn note_all_left(&mut self, slot: Slot) {
-        for Holder { left_at, .. } in &mut self.holders {
+        for left_at in &mut self.left_at {
             *left_at = Some(left_at.map_or(slot, |earlier| earlier.min(slot)));
         }
     }
@@ -150,6 +153,10 @@ impl Directory {
         &self.holders[index.get()]
     }
 
+    pub(super) fn left_at(&self, index: ValidatorIndex) -> Option<Slot> {
+        self.left_at[index.get()]
+    }
+
     /// The indices that are held, in the order of their keys.
     pub(super) fn held(&self) -> impl Iterator<Item = ValidatorIndex> {
         self.indices.values().copied()
@@ -160,6 +167,6 @@ impl Directory {
     }
 
     pub(super) fn senders(&self, prefix: KeyPrefix) -> &[ValidatorIndex] {
-        self.senders.get(&prefix).map_or(&[], Vec::as_slice)
+        self.senders.get(&prefix).map_or(&[], SmallVec::as_slice)
     }
 }

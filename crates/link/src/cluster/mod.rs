@@ -369,7 +369,7 @@ impl Cluster {
     pub fn departed(&self, now: Time) -> impl Iterator<Item = ValidatorIndex> {
         let oldest = self.epochs[0].spec().first_slot;
         self.directory.held().filter(move |&peer| {
-            self.directory.holder(peer).left_at.is_some_and(|slot| slot <= oldest)
+            self.directory.left_at(peer).is_some_and(|slot| slot <= oldest)
                 && !self.hears(peer, now)
         })
     }
@@ -741,7 +741,7 @@ impl Cluster {
     /// Whether packets from `validator` are accepted: it is a member, will be one, or has only just
     /// left.
     pub fn hears(&self, validator: ValidatorIndex, now: Time) -> bool {
-        let left_at = self.directory.holder(validator).left_at;
+        let left_at = self.directory.left_at(validator);
         left_at.is_none_or(|slot| now < self.schedule.moved_on_to(slot) + REMOVED_VALIDATOR_GRACE)
     }
 }

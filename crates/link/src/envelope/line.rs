@@ -2,11 +2,9 @@
 
 use std::time::Duration;
 
-use smallvec::SmallVec;
-
 use crate::envelope::window::Window;
 use crate::time::{Time, ms};
-use crate::wire::class::Class;
+use crate::wire::class::{Class, Width};
 use crate::wire::datagram::Head;
 use crate::wire::introduction::Introduction;
 use crate::wire::peer_clocks::LONGEST_ROUND_TRIP;
@@ -63,43 +61,61 @@ pub(super) enum Standing {
 }
 
 /// The numbers of one class.
+#[derive(Clone, Copy, Default)]
 struct Stream {
-    class: Class,
     next: u64,
     window: Window,
 }
 
+/// Among 2,000 peers a line is seldom in the cache. So all that a datagram of shreds needs is in its first 128 bytes,
+/// which a processor fetches together.
 #[derive(Default)]
+#[repr(C, align(128))]
 pub(super) struct Line {
     /// The short id of the first process that was heard, until another answers a challenge. It is 0 if there is none.
     pub(super) process: u32,
-    /// The processes before it, the latest first.
+    /// The width in `introduction`.
+    pub(super) width: Width,
+    /// When a datagram of `process` last came that was no repeat.
+    fresh_at: Time,
+    pub(super) counts: Counts,
+    first_class: Stream,
+    messages: Stream,
+    /// The classes from 1 on, up to the highest that has been used.
+    other_classes: Vec<Stream>,
+    /// The number at which a class begins.
+    first_number: u64,
+    /// The processes before `process`, the latest first.
     former: [u32; 4],
     /// What the answer to the latest challenge said, and when that challenge was sent.
     pub(super) introduction: Introduction,
     answered_for: Time,
     probed_at: Time,
-    /// When a datagram of `process` last came that was no repeat.
-    fresh_at: Time,
     receipt_time: Option<u32>,
-    streams: SmallVec<[Stream; 2]>,
-    /// The number at which a class begins.
-    first_number: u64,
-    pub(super) counts: Counts,
 }
 
 impl Line {
     pub(super) fn numbering_from(first_number: u64) -> Self {
-        Self { first_number, ..Self::default() }
+        let unused = Stream { next: first_number, ..Stream::default() };
+        Self { first_number, first_class: unused, messages: unused, ..Self::default() }
     }
 
     #[inline]
     fn stream(&mut self, class: Class) -> &mut Stream {
-        let place = self.streams.iter().position(|it| it.class == class).unwrap_or_else(|| {
-            self.streams.push(Stream { class, next: self.first_number, window: Window::default() });
-            self.streams.len() - 1
-        });
-        &mut self.streams[place]
+        match class {
+            Class::FIRST => &mut self.first_class,
+            Class::MESSAGES => &mut self.messages,
+            _ => {
+                let (len, unused) =
+                    (class.get().into(), Stream { next: self.first_number, ..Stream::default() });
+                self.other_classes.resize(self.other_classes.len().max(len), unused);
+                &mut self.other_classes[len - 1]
+            }
+        }
+    }
+
+    fn streams(&mut self) -> impl Iterator<Item = &mut Stream> {
+        [&mut self.first_class, &mut self.messages].into_iter().chain(&mut self.other_classes)
     }
 
     /// The number for the next datagram of `class` to this peer.
@@ -111,8 +127,8 @@ impl Line {
     }
 
     /// No number from this one on has been used.
-    pub(super) fn numbers_end(&self) -> u64 {
-        self.streams.iter().map(|it| it.next).fold(self.first_number, u64::max)
+    pub(super) fn numbers_end(&mut self) -> u64 {
+        self.streams().map(|it| it.next).fold(0, u64::max)
     }
 
     /// Notes an authentic, numbered datagram of `len` bytes that has reached the process `own`. Also returns whether
@@ -170,7 +186,8 @@ impl Line {
         if asked_at <= self.answered_for {
             return;
         }
-        (self.answered_for, self.introduction) = (asked_at, introduction);
+        (self.answered_for, self.introduction, self.width) =
+            (asked_at, introduction, introduction.width);
         let earlier = std::mem::replace(&mut self.process, introduction.process.short());
         if earlier != 0 && earlier != self.process {
             self.former.rotate_right(1);
@@ -180,7 +197,7 @@ impl Line {
     }
 
     fn count_anew(&mut self, now: Time) {
-        self.streams.iter_mut().for_each(|stream| stream.window = Window::default());
+        self.streams().for_each(|stream| stream.window = Window::default());
         (self.fresh_at, self.receipt_time) = (now.max(self.answered_for), None);
         self.counts.least_lag = None;
         self.counts.restarts = self.counts.restarts.wrapping_add(1);

@@ -111,7 +111,7 @@ impl Lines {
     }
 
     pub(crate) fn forget_peer(&self, peer: ValidatorIndex) {
-        if let Some(line) = self.part(peer).get_mut(peer.get() / LOCKS).and_then(Option::take) {
+        if let Some(mut line) = self.part(peer).get_mut(peer.get() / LOCKS).and_then(Option::take) {
             self.shared.first_number.fetch_max(line.numbers_end() + 2 * LONGEST_GAP, Relaxed);
         }
     }

@@ -76,8 +76,8 @@ impl Packer {
         let (own_width, room) = (self.lines.own().width, Vec::with_capacity(self.parcels.len()));
         let mut load = Load::of(std::mem::replace(&mut self.parcels, room));
         for (kind @ (to, rank, batching), first) in self.firsts.drain(..) {
-            let theirs = (!to.is_guest())
-                .then(|| self.lines.read(to, |it| it.introduction.width).unwrap_or_default());
+            let theirs =
+                (!to.is_guest()).then(|| self.lines.read(to, |it| it.width).unwrap_or_default());
             let width = theirs.map_or(Width::ONE, |it| it.max(own_width));
             let path = Path { size: load.parcels[first].size, width, batching };
             let parcels = std::iter::successors(Some(first), |&place| self.next[place]);

@@ -211,3 +211,27 @@ fn the_first_wave_suffices_in_packed_datagrams_at_each_mtu() {
         assert_eq!(net.nodes[1].count(Counter::PacketHalf) > 0, mtu == 1280);
     }
 }
+
+#[test]
+fn a_jumbo_path_takes_a_fraction_of_the_datagrams_and_its_trial_never_looks_overdue() {
+    let datagrams = [1500, 9000].map(|mtu| {
+        let mut net = Net::new(file([1; 3]));
+        (0..3).for_each(|node| net.set_mtu(node, mtu));
+        net.packs = true;
+        net.publish(0, None, &bytes(500_000, 0));
+        while net.now < net.cluster.clock().start(kestrel_shred::Slot(3)) {
+            for node in 0..3 {
+                let link = net.nodes[node].protocol.link_mut();
+                link.out.sizes.note_packable(ValidatorIndex((node as u32 + 1) % 3), 1 << 20);
+                assert!(link.wake_at() + crate::net::ms(100) > net.now);
+            }
+            net.run(10);
+        }
+        net.datagrams = Some(Vec::new());
+        let block = net.publish(4, None, &bytes(2_000_000, 1));
+        net.run(390);
+        assert!(net.nodes.iter().all(|node| node.first_wave_sufficed(block)));
+        net.datagrams.unwrap().len()
+    });
+    assert!(datagrams[1] * 3 < datagrams[0], "{datagrams:?}");
+}
