@@ -35,7 +35,9 @@ mod withhold;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use kestrel_protocol::{Authenticator, Body, Cluster, Compute, NodeKeys, Route, Train};
+use kestrel_protocol::{
+    Authenticator, Body, Cluster, Compute, NodeKeys, Route, Train, ValidatorIndex,
+};
 use kestrel_scenario::rng::{self, Rng};
 use kestrel_scenario::scenario::FaultKind;
 use kestrel_scenario::script::Script;
@@ -241,8 +243,16 @@ impl Adversary {
     }
 
     /// The next datagram to put on the link, and the node that it is for.
-    pub fn poll_send(&mut self) -> Option<(usize, Sending)> {
-        self.outbox.sends.pop_front()
+    ///
+    /// The honest node has keys for the members of `known`, which may lack later epochs. What is for any other is sealed here.
+    pub fn poll_send(&mut self, known: &Cluster) -> Option<(usize, Sending)> {
+        Some(match self.outbox.sends.pop_front()? {
+            (to, Sending::Body(body)) if to >= known.keys().len() => {
+                let datagram = self.outbox.authenticator.seal(ValidatorIndex(to as u32), body);
+                (to, Sending::Traffic(Traffic::Datagram(datagram)))
+            }
+            other => other,
+        })
     }
 
     /// A slot whose cheat has now been sent in full.

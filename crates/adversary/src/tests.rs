@@ -1,6 +1,6 @@
 use std::collections::BTreeSet;
 
-use kestrel_protocol::{Datagram, Message, Nonce, RelayMapId, Time, Uncached, ValidatorIndex};
+use kestrel_protocol::{Datagram, Message, Nonce, RelayMapId, Time, Uncached};
 use kestrel_scenario::scenario::Scenario;
 use kestrel_scenario::time::{MILLI, SECOND};
 use kestrel_shred::{CodedSet, EquivocationProof, SetId};
@@ -79,7 +79,8 @@ impl Bench {
         while self.adversary.next_deadline() <= end {
             self.adversary.tick(self.adversary.next_deadline());
         }
-        let sendings = Vec::from_iter(std::iter::from_fn(|| self.adversary.poll_send()));
+        let sendings =
+            Vec::from_iter(std::iter::from_fn(|| self.adversary.poll_send(&self.cluster)));
         let auth = &self.adversary.outbox.authenticator;
         let sealed = sendings.into_iter().map(|(to, sending)| match sending {
             Sending::Body(it) => (to, Traffic::Datagram(auth.seal(ValidatorIndex(to as u32), it))),

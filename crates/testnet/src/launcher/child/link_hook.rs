@@ -152,7 +152,9 @@ impl LinkHook {
     }
 
     fn drain_adversary(&mut self, wire: &mut Wire) {
-        while let Some((node, sending)) = self.adversary.as_mut().and_then(Adversary::poll_send) {
+        while let Some((node, sending)) =
+            self.adversary.as_mut().and_then(|it| it.poll_send(wire.protocol().cluster()))
+        {
             let to = ValidatorIndex(node as u32);
             match sending {
                 Sending::Body(body) => wire.send(Transmit { to, body, is_bulk: false }),
