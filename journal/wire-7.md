@@ -82,7 +82,8 @@ The old tests found one more. The budget by which heads spare a leaf's link char
 
 ## Results
 
-RESULTS
+**Trials of jumbo sizes broke promise 3, and packing did not.** At an MTU of 9,000, 16 lanes of 250 kB among 150 nodes had 81% of the worst block on time, and half the pushes. I suspected W11, the allowance and the gauge.
+A trial that fell due asked to be woken at time 0. The broadcast took that for a starved processor, and let go of the sets that it keeps for partners. With the wake at the present time, all blocks were on time.
 
 **Data folders go on.** `KESTREL_BEFORE=OLD_PROGRAM just trials trials/trial_upgrade.py` has `cc66ecaa` write five blocks and a proof on four nodes, one of which falls behind. All are stopped or killed, and started under format 7.
 Each has the same ids, bytes and proof, the laggard fetches the old blocks and the proof over the new wire, and the chain grows. Both ways passed.
