@@ -187,6 +187,11 @@ impl Node {
             Some(id) => self.view.checked(BlockRef { slot, id })?.slot,
             None => self.view.place(slot)?,
         };
+        if let Some(id) = id
+            && let Some(reader) = BlockReader::read_lasting(&self.reads, self.lanes(), id).await
+        {
+            return Ok(reader);
+        }
         // This is asked first: a block that was absent before the root moved may be rooted after.
         let standing =
             self.mailer().call(|reply| LedgerCommand::GetStanding(slot, id, reply)).await?;

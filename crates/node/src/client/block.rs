@@ -13,7 +13,7 @@ use crate::error::Error;
 use crate::reply::Reply;
 
 /// A block of up to this size is read as it is opened, which costs less than waking the read thread again.
-const SMALL_BLOCK_BYTES: u32 = 32 << 10;
+pub(super) const SMALL_BLOCK_BYTES: u32 = 32 << 10;
 
 /// What the protocol knows that the store does not, at the moment before a block is looked for.
 pub(crate) struct Standing {
@@ -26,7 +26,7 @@ pub(crate) struct Standing {
 }
 
 impl Standing {
-    /// The standing of a block on the rooted chain.
+    /// The standing of a block that nothing can void, such as one on the rooted chain.
     pub(crate) const ROOTED: Self = Self { can_deny: false, voided: Vec::new(), signer: None };
 
     pub(crate) fn of(protocol: &Protocol, now: Time, slot: Slot, id: Option<BlockId>) -> Self {
@@ -113,6 +113,14 @@ impl BlockReader {
             is_at_end: false,
             ahead,
         })
+    }
+
+    /// Opens a [lasting](super::lasting) block and reads all of it. Returns `None` for any other, or if anything goes wrong,
+    /// since only the protocol can say what that means.
+    pub(crate) async fn read_lasting(reads: &Reads, lanes: Lanes, id: BlockId) -> Option<Self> {
+        reads.lasting.has(id).then_some(())?;
+        let reader = Self::open(reads, lanes, id.slot(), Some(id), Standing::ROOTED).await.ok()?;
+        matches!(reader.ahead, Ahead::Finished).then_some(reader)
     }
 
     /// The block's name, its parent and its length.

@@ -11,6 +11,7 @@ pub(crate) mod command;
 pub(crate) mod deliveries;
 pub(crate) mod epoch_check;
 mod feed;
+pub(crate) mod lasting;
 pub(crate) mod mailbox;
 pub(crate) mod numbering;
 mod open_calls;

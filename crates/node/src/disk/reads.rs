@@ -4,6 +4,7 @@ use crossbeam_channel::{Receiver, Sender};
 use kestrel_shred::{BlockRef, Set};
 use kestrel_store::Reader;
 
+use crate::client::lasting::LastingBlocks;
 use crate::error::Error;
 use crate::reply::Reply;
 
@@ -19,6 +20,7 @@ pub(crate) enum Job {
 pub(crate) struct Reads {
     local: Sender<Job>,
     archived: Sender<Job>,
+    pub(crate) lasting: LastingBlocks,
 }
 
 impl Reads {
@@ -26,7 +28,7 @@ impl Reads {
     pub(crate) fn new() -> (Self, Receiver<Job>, Receiver<Job>) {
         let (local, local_queue) = crossbeam_channel::unbounded();
         let (archived, archived_queue) = crossbeam_channel::unbounded();
-        (Self { local, archived }, local_queue, archived_queue)
+        (Self { local, archived, lasting: LastingBlocks::default() }, local_queue, archived_queue)
     }
 
     /// Queues a read. It is skipped if the reply has been dropped before its turn comes.
