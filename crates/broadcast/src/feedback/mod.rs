@@ -47,7 +47,7 @@ impl Feedback {
         assembly: &Assembly,
         maps: &mut RelayMaps,
     ) {
-        while self.judge.wake_at(env) <= env.now {
+        while self.judge.wake_at() <= env.now {
             if let Some(outcome) = self.judge.judge_next(env, assembly, maps) {
                 self.service.note(env, &outcome);
                 self.suspects.note(env, out, &outcome);

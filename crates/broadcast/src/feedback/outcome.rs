@@ -65,9 +65,16 @@ impl SlotOutcome {
 /// The live slots of which a wave has brought shreds.
 #[derive(Default)]
 pub struct Judge {
-    /// With when the first and the latest set of each were seen.
-    waiting: BTreeMap<Slot, (Time, Time)>,
+    waiting: BTreeMap<Slot, Waiting>,
+    /// When the next of those is due, and which it is.
+    next: Option<(Time, Slot)>,
     judged: BTreeSet<Slot>,
+}
+
+struct Waiting {
+    /// When its wave should have ended, and when its latest set was seen.
+    end: Time,
+    latest_set: Time,
 }
 
 impl Judge {
@@ -77,28 +84,29 @@ impl Judge {
             && env.schedule().end(slot) < Time::NEVER
             && !self.judged.contains(&slot)
         {
-            self.waiting.entry(slot).or_insert((env.now, env.now)).1 = env.now;
+            // A wave that seems to have begun late, perhaps because this node's clock is ahead, is given as long as any other.
+            let end_by_wave = env.now + env.cluster.clock().slot_len - UNKNOWN_ROUND_TRIP / 2;
+            let (end, latest_set) = (env.schedule().end(slot).max(end_by_wave), env.now);
+            self.waiting.entry(slot).or_insert(Waiting { end, latest_set }).latest_set = env.now;
+            self.find_next();
         }
     }
 
-    pub fn wake_at(&self, env: &Env) -> Time {
-        self.next(env).map_or(Time::NEVER, |(due, _)| due)
+    pub fn wake_at(&self) -> Time {
+        self.next.map_or(Time::NEVER, |(due, _)| due)
     }
 
-    /// When the next slot is due, and which it is. A wave that seems to have begun late, perhaps because this
-    /// node's clock is ahead, is given as long as any other. One that has been slowed down lasts until its last set.
-    fn next(&self, env: &Env) -> Option<(Time, Slot)> {
-        let due = |(&slot, &(seen, latest)): (&Slot, &(Time, Time))| {
-            let end_by_wave = seen + env.cluster.clock().slot_len - UNKNOWN_ROUND_TRIP / 2;
-            (env.schedule().end(slot).max(end_by_wave).max(latest) + JUDGE_AFTER, slot)
-        };
-        self.waiting.iter().take(OLDEST_LOOKED_AT).map(due).min()
+    /// A wave that has been slowed down lasts until its last set.
+    fn find_next(&mut self) {
+        let due = |(&slot, it): (_, &Waiting)| (it.end.max(it.latest_set) + JUDGE_AFTER, slot);
+        self.next = self.waiting.iter().take(OLDEST_LOOKED_AT).map(due).min();
     }
 
     /// Forgets the slots that `doomed` picks.
     pub(crate) fn forget(&mut self, doomed: impl Fn(Slot) -> bool) {
         self.waiting.retain(|&slot, _| !doomed(slot));
         self.judged.retain(|&slot| !doomed(slot));
+        self.find_next();
     }
 
     /// Judges the slot that is due, unless its leader has made that meaningless.
@@ -108,8 +116,9 @@ impl Judge {
         assembly: &Assembly,
         maps: &mut RelayMaps,
     ) -> Option<SlotOutcome> {
-        let (_, slot) = self.next(env)?;
-        let (_, latest_set) = self.waiting.remove(&slot)?;
+        let (_, slot) = self.next?;
+        let Waiting { latest_set, .. } = self.waiting.remove(&slot)?;
+        self.find_next();
         // Hostile leaders could hold scattered slots back, and have them count against a relay as if in a row.
         let is_in_turn = self.judged.last().is_none_or(|&latest| latest < slot);
         self.judged.insert(slot);
