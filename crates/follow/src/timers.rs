@@ -10,7 +10,12 @@ use crate::Follow;
 impl Follow {
     pub fn next_deadline(&self) -> Time {
         let as_follower = self.upstreams.wake_at().min(self.upstreams.reception.wake_at());
-        as_follower.min(self.trust.wake_at()).min(self.leases.wake_at())
+        as_follower.min(self.trust.wake_at()).min(self.feed_at())
+    }
+
+    /// When [`send_feeds`](Self::send_feeds) is next needed.
+    pub fn feed_at(&self) -> Time {
+        self.leases.wake_at()
     }
 
     /// Does whatever has become due for this node as a follower.

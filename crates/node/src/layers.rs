@@ -118,7 +118,8 @@ impl Layers {
     }
 
     pub(crate) fn urgent_deadline(&self) -> Time {
-        self.broadcast().urgent_deadline(self)
+        self.full()
+            .map_or_else(|| self.broadcast().urgent_deadline(self), Protocol::urgent_deadline)
     }
 
     pub(crate) fn tick(&mut self, now: Time) {

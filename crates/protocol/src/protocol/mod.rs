@@ -90,6 +90,11 @@ impl Protocol {
         self.broadcast.next_deadline(&self.link).min(above)
     }
 
+    /// When it is needed even between beats, because the link would otherwise stand idle.
+    pub fn urgent_deadline(&self) -> Time {
+        self.broadcast.urgent_deadline(&self.link).min(self.follow.feed_at())
+    }
+
     /// Tells the protocol how far the wall clock is ahead of monotonic time. Repeating the last
     /// value is cheap. It is ignored if slots follow consensus.
     pub fn set_wall_offset(&mut self, now: Time, wall: WallOffset) {
