@@ -36,7 +36,7 @@ pub mod peers;
 mod plateau;
 pub mod policy;
 pub mod rate_limiter;
-mod receipts;
+pub mod receipts;
 pub mod schedule;
 pub mod signature_budget;
 pub mod time;

@@ -9,6 +9,7 @@ use rustc_hash::FxHashMap;
 use crate::cluster::epoch::ValidatorIndex;
 use crate::envelope::Counts;
 use crate::time::{Time, ms};
+use crate::wire::datagram::Head;
 use crate::wire::receipt::Receipt;
 
 /// A peer is given at most one receipt in this time.
@@ -22,11 +23,12 @@ struct Account {
     next_at: Time,
     /// The peer's `numbers` and `handled` when its loss was last judged.
     judged: Option<(u32, u32)>,
+    reached_at: Time,
 }
 
 /// At most one account for each validator.
 #[derive(Default)]
-pub(crate) struct Receipts(FxHashMap<ValidatorIndex, Account>);
+pub struct Receipts(FxHashMap<ValidatorIndex, Account>);
 
 impl Receipts {
     /// The receipt for a peer of which these `counts` have been taken, if it is due one.
@@ -51,8 +53,10 @@ impl Receipts {
     }
 
     /// Takes the latest receipt of `peer`, and returns whether it ends a run in which most datagrams were lost.
-    pub(crate) fn take(&mut self, peer: ValidatorIndex, receipt: &Receipt) -> bool {
+    pub(crate) fn take(&mut self, now: Time, peer: ValidatorIndex, receipt: &Receipt) -> bool {
         let (account, sums) = (self.0.entry(peer).or_default(), (receipt.numbers, receipt.handled));
+        let age = Duration::from_micros(Head::time_of(now).wrapping_sub(receipt.echo).into());
+        account.reached_at = account.reached_at.max(now - age);
         let before = *account.judged.get_or_insert(sums);
         let (numbers, handled) = (sums.0.wrapping_sub(before.0), sums.1.wrapping_sub(before.1));
         if numbers < LEAST_SAMPLE {
@@ -61,6 +65,11 @@ impl Receipts {
         account.judged = Some(sums);
         // The sums of a peer that has restarted seem to have run backwards.
         numbers.cast_signed() > 0 && handled < numbers.div_ceil(2)
+    }
+
+    /// When the latest datagram left that `peer` has said that it got. Datagrams then passed both ways.
+    pub fn reached_at(&self, peer: ValidatorIndex) -> Time {
+        self.0.get(&peer).map_or(Time(0), |it| it.reached_at)
     }
 
     pub(crate) fn forget_peer(&mut self, peer: ValidatorIndex) {
@@ -93,7 +102,7 @@ mod tests {
         let mut receipts = Receipts::default();
         let mut take = |numbers, handled| {
             let receipt = Receipts::default().give(Time(0), PEER, &counts(numbers, handled));
-            receipts.take(PEER, &receipt.unwrap())
+            receipts.take(Time(0), PEER, &receipt.unwrap())
         };
         let wrap = 1 << 32;
         let sums = [(wrap - 20, 9), (wrap, 9), (wrap + 20, 20), (wrap + 60, 50), (3, 3), (50, 4)];

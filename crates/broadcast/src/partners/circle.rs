@@ -18,13 +18,14 @@ use kestrel_link::wire::status::Status;
 
 use super::age::Stamps;
 use super::next_beat;
-use super::statuses::LONGEST_PAUSE;
+use super::statuses::{LONGEST_PAUSE, has_turn};
 use crate::policy::{PARTNERS, QUIET_PERIOD, SEND_BY, UNKNOWN_ROUND_TRIP};
 use crate::tree::{scale, split_mix};
 
 /// A circle has about this many members with stake, so a region with a twentieth of the members has a few in it.
 const CIRCLE: usize = 64;
-/// How often a partner is probed while it pushes, and a peer that has fallen silent. Other partners are probed half as often.
+/// How often a partner is probed while it pushes, and a peer that has fallen silent. Other partners are probed at most half as
+/// often, and only if their receipts do not show that they are up.
 const PROBE_PERIOD: Duration = ms(500);
 /// How often the rest of the circle is probed, and the partners are chosen afresh.
 const CIRCLE_PERIOD: Duration = ms(8000);
@@ -32,6 +33,8 @@ const CIRCLE_PERIOD: Duration = ms(8000);
 const TRIES: u32 = 4;
 /// It is silent after many more, or heavy loss would draw blind pushes to everyone. At the end its address lapses (T4).
 const SILENT: Range<u32> = 3 * TRIES..108;
+/// Only one in this many of a silent peer's tries is sent, unless something comes from it.
+const TRIES_FOR_A_PROBE: u32 = 3;
 /// By this try the rest of its circle has probed it too.
 const NOTICED_BY_ALL: u32 =
     SILENT.start + (CIRCLE_PERIOD.as_millis() / PROBE_PERIOD.as_millis()) as u32;
@@ -67,7 +70,8 @@ impl Peer {
         is_sure && self.tries < SILENT.end
     }
 
-    fn is_probe_due(&self, now: Time, partner: Option<&Partner>) -> bool {
+    /// `may_ride` says whether a status is about to go to this peer, and nothing has lately shown that it is up.
+    fn is_probe_due(&self, now: Time, partner: Option<&Partner>, may_ride: impl Fn() -> bool) -> bool {
         let pause = if self.overdue_at.is_some_and(|at| (at <= now) != self.is_down()) {
             // Its statuses and its answers disagree. It may have chosen another partner, fallen silent, or come back.
             Duration::ZERO
@@ -77,12 +81,20 @@ impl Peer {
             self.round_trip.unwrap_or(UNKNOWN_ROUND_TRIP) + PROBE_PERIOD / TRIES
         } else if self.is_silent(now) || partner.is_some_and(|it| it.helped_at > self.probed_at) {
             PROBE_PERIOD
-        } else if partner.is_some() {
+        } else if partner.is_some() && may_ride() {
             PROBE_PERIOD * 2
         } else {
             CIRCLE_PERIOD
         };
         now >= self.probed_at + pause
+    }
+
+    /// Whether a try that is due is to be sent, if the peer's latest datagram was `heard_at` then.
+    fn is_worth_a_probe(&self, now: Time, heard_at: Time) -> bool {
+        !SILENT.contains(&self.tries)
+            || self.tries.is_multiple_of(TRIES_FOR_A_PROBE)
+            || heard_at >= self.probed_at
+            || Some(now) < self.overdue_at
     }
 }
 
@@ -191,12 +203,18 @@ impl Circle {
             self.chosen = (known, env.now);
         }
         for (&index, peer) in &mut self.peers {
-            let partner = self.partners.iter().find(|it| it.index == index);
-            if peer.is_probe_due(env.now, partner) && !env.is_idle() {
-                if peer.is_down() {
-                    peer.unanswered.remove(0);
+            let partner = self.partners.iter().enumerate().find(|(_, it)| it.index == index);
+            let may_ride = || {
+                partner.is_some_and(|(nth, _)| has_turn(env, env.now, nth))
+                    && env.now >= out.receipts.reached_at(index) + PROBE_PERIOD * 2
+            };
+            if peer.is_probe_due(env.now, partner.map(|it| it.1), may_ride) && !env.is_idle() {
+                if peer.is_worth_a_probe(env.now, out.lines.counts(index).heard_at) {
+                    if peer.is_down() {
+                        peer.unanswered.remove(0);
+                    }
+                    peer.unanswered.push(out.probe(env, index, None));
                 }
-                peer.unanswered.push(out.probe(env, index, None));
                 (peer.probed_at, peer.tries) = (env.now, peer.tries.saturating_add(1));
             }
         }

@@ -35,9 +35,9 @@ pub(crate) use self::statuses::need;
 use crate::policy::QUIET_PERIOD;
 
 /// The next *beat*. Whatever is not urgent waits for one, so that it all takes one wake-up. Each node has its own phase.
-fn next_beat(env: &Env, after: Time) -> Time {
+pub(crate) fn next_beat(env: &Env, after: Time) -> Time {
     let (period, phase) = (QUIET_PERIOD.as_nanos() as u64, KeyPrefix::from(&env.public_key).0);
-    Time(after.0 + period - (after.0 % period + phase % period) % period)
+    Time(after.0.saturating_add(period - (after.0 % period + phase % period) % period))
 }
 
 #[derive(Default)]

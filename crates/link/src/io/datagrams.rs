@@ -42,9 +42,9 @@ impl Outputs {
     pub fn take_notice(&mut self, env: &Env, notice: Notice) {
         match notice {
             Notice::Doubt(peer) => self.ask_for_process(env, peer),
-            Notice::Receipt { from, message, .. } => {
+            Notice::Receipt { from, message, at, .. } => {
                 if let Ok(Message::Receipt(receipt)) = Message::parse(&message)
-                    && self.receipts.take(from, &receipt)
+                    && self.receipts.take(at, from, &receipt)
                 {
                     self.sizes.suspect(from);
                 }

@@ -67,7 +67,7 @@ pub struct Outputs {
     pub gauge: Gauge,
     pub sizes: Sizes,
     pub clocks: PeerClocks,
-    pub(crate) receipts: Receipts,
+    pub receipts: Receipts,
     pub(crate) asked: AskedSlots,
     /// While this node is a follower, the peers that it asks in place of the members.
     pub upstreams: Option<Vec<ValidatorIndex>>,
