@@ -83,8 +83,8 @@ pub(crate) const BYTES_IN_A_SOCKET: usize = 2_000_000;
 pub const PARTNERS: usize = 8;
 /// Tuned (`ambush`): the time between two statuses while a block is arriving.
 pub const STATUS_PERIOD: Duration = ms(25);
-/// Tuned (`promise`): the same at other times, when a status can only show that the node has missed a block altogether.
-pub const QUIET_PERIOD: Duration = ms(100);
+/// Derived: the same at other times, when a status can only show that the node has missed a block altogether.
+pub const QUIET_PERIOD: Duration = PULSE;
 
 /// Bound: a block is promised within this time of the end of its first wave.
 pub const PROMISED_WITHIN: Duration = ms(1000);

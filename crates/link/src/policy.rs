@@ -28,6 +28,8 @@ pub const UNRESPONSIVE_AFTER: Duration = ms(5 * PROBE_RETRY.as_millis() as u64 /
 /// Bound: queueing is measured against a member's fastest answer of this long, so a path that has really
 /// become longer is taken for a queue for no longer.
 pub const FASTEST_ANSWER_LIFETIME: Duration = ms(30_000);
+/// Tuned (`promise`): the time between two [pulses](crate::io::env::Env::next_pulse).
+pub const PULSE: Duration = ms(100);
 /// Bound: the round trip to the far side of the world, which is assumed until one is measured.
 pub const UNKNOWN_ROUND_TRIP: Duration = ms(250);
 /// Derived: a shred that leaves later than this after the first wave may arrive too late.

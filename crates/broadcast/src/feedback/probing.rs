@@ -113,8 +113,8 @@ impl Probing {
         least_gap: impl FnOnce(&Outputs, Slot) -> Duration,
     ) {
         self.find_own_slots(env);
-        let mut round =
-            Round { env, out, wake_at: env.schedule().start(self.next_slot) - WATCH_BEFORE_SLOT };
+        let look_at = env.schedule().start(self.next_slot) - WATCH_BEFORE_SLOT;
+        let mut round = Round { env, out, wake_at: env.next_pulse(look_at) };
         round.wake_at = round.wake_at.min(env.now + LOOK_AHEAD / 2);
         let running = env.cluster.epoch_at(env.now);
         let has_stake = env.me.and_then(|me| running.member(me)).is_some_and(|me| me.stake > 0);

@@ -17,7 +17,6 @@ use kestrel_link::wire::packet::KeyPrefix;
 use kestrel_link::wire::status::Status;
 
 use super::age::Stamps;
-use super::next_beat;
 use super::statuses::{LONGEST_PAUSE, has_turn};
 use crate::policy::{PARTNERS, QUIET_PERIOD, SEND_BY, UNKNOWN_ROUND_TRIP};
 use crate::tree::{scale, split_mix};
@@ -71,7 +70,12 @@ impl Peer {
     }
 
     /// `may_ride` says whether a status is about to go to this peer, and nothing has lately shown that it is up.
-    fn is_probe_due(&self, now: Time, partner: Option<&Partner>, may_ride: impl Fn() -> bool) -> bool {
+    fn is_probe_due(
+        &self,
+        now: Time,
+        partner: Option<&Partner>,
+        may_ride: impl Fn() -> bool,
+    ) -> bool {
         let pause = if self.overdue_at.is_some_and(|at| (at <= now) != self.is_down()) {
             // Its statuses and its answers disagree. It may have chosen another partner, fallen silent, or come back.
             Duration::ZERO
@@ -218,7 +222,7 @@ impl Circle {
                 (peer.probed_at, peer.tries) = (env.now, peer.tries.saturating_add(1));
             }
         }
-        self.wake_at = next_beat(env, env.now);
+        self.wake_at = env.next_pulse(env.now);
     }
 
     /// Whether `nonce` is that of one of the circle's own probes, which `peer` has yet to answer.

@@ -24,7 +24,6 @@ use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::env::Env;
 use kestrel_link::time::Time;
 use kestrel_link::wire::nonce::Nonce;
-use kestrel_link::wire::packet::KeyPrefix;
 use kestrel_link::wire::status::Status;
 use kestrel_plane::Pushed;
 
@@ -32,13 +31,6 @@ use self::circle::Circle;
 use self::pushes::Pushes;
 use self::statuses::Statuses;
 pub(crate) use self::statuses::need;
-use crate::policy::QUIET_PERIOD;
-
-/// The next *beat*. Whatever is not urgent waits for one, so that it all takes one wake-up. Each node has its own phase.
-pub(crate) fn next_beat(env: &Env, after: Time) -> Time {
-    let (period, phase) = (QUIET_PERIOD.as_nanos() as u64, KeyPrefix::from(&env.public_key).0);
-    Time(after.0.saturating_add(period - (after.0 % period + phase % period) % period))
-}
 
 #[derive(Default)]
 pub struct Partners {

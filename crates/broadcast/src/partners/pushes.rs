@@ -25,9 +25,9 @@ use kestrel_link::wire::shred_bitmap::ShredBitmap;
 use kestrel_link::wire::status::{Need, Status};
 use kestrel_shred::{CodedSet, PAYLOAD_BYTES, Slot, VerifiedShred};
 
+use super::blind;
 use super::circle::{Circle, circle_of};
 use super::statuses::LONGEST_PAUSE;
-use super::{blind, next_beat};
 use crate::policy::{PROMISED_WITHIN, QUIET_PERIOD, READING_RATE, SEND_BY, UNKNOWN_ROUND_TRIP};
 use crate::tree::pace;
 
@@ -306,7 +306,7 @@ impl Pushes {
     /// Sends what the links have room for, one shred to each ward in turn.
     pub fn tick(&mut self, env: &Env, out: &mut Outputs, circle: &Circle) {
         if env.now >= self.sweep_at {
-            self.sweep_at = next_beat(env, env.now);
+            self.sweep_at = env.next_pulse(env.now);
             self.sweep(env.now);
             self.shrink_to(room(env));
             circle

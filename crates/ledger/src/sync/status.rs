@@ -7,6 +7,7 @@ use std::time::Duration;
 use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::env::Env;
 use kestrel_link::io::outputs::Outputs;
+use kestrel_link::policy::PULSE;
 use kestrel_link::time::{Time, ms};
 use kestrel_link::wire::message::{Message, PROOF_SLOTS_PER_MESSAGE, Request};
 use kestrel_link::wire::nonce::Nonce;
@@ -63,7 +64,7 @@ impl StatusPoller {
 
     /// Polls a peer, and asks for the proofs that this node lacks.
     pub fn tick(&mut self, env: &Env, out: &mut Outputs, equivocations: &Equivocations) {
-        self.wake_at = env.now + PERIOD;
+        self.wake_at = env.next_pulse(env.now + PERIOD - PULSE / 2);
         let from = self.page_from;
         let proofs = equivocations.page(out, from);
         self.page_from = proofs.get(PROOF_SLOTS_PER_MESSAGE - 1).map_or(Slot(0), |end| end.next());

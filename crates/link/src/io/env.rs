@@ -11,11 +11,12 @@ use crate::cluster::Cluster;
 use crate::cluster::epoch::{UNDECLARED_LINK_MBIT, ValidatorIndex};
 use crate::io::compute::Compute;
 use crate::io::outcome::DropReason;
-use crate::policy::FULL_FOR;
+use crate::policy::{FULL_FOR, PULSE};
 use crate::rate_limiter::Rate;
 use crate::schedule::Schedule;
 use crate::schedule::openings::Openings;
 use crate::time::{Time, WallOffset, ms};
+use crate::wire::packet::KeyPrefix;
 
 /// The speed assumed of a link that is declared unlimited.
 const UNLIMITED_LINK_RATE: Rate = Rate::mbit(UNDECLARED_LINK_MBIT as u64);
@@ -159,6 +160,13 @@ impl Env {
     /// Whether no known epoch governs the running slot, so that the node refuses every new block.
     pub fn lacks_epoch_at(&self, now: Time) -> bool {
         self.schedule().running(now).is_some_and(|slot| !self.cluster.governs(slot))
+    }
+
+    /// The first *pulse* after this time. Whatever is not urgent waits for one, so that it all takes one wake-up. Each
+    /// node has its own phase.
+    pub fn next_pulse(&self, after: Time) -> Time {
+        let (period, phase) = (PULSE.as_nanos() as u64, KeyPrefix::from(&self.public_key).0);
+        Time(after.0.saturating_add(period - (after.0 % period + phase % period) % period))
     }
 
     /// Whether this process is too young to have measured what it carries.
