@@ -7,6 +7,7 @@ mod catching_up;
 mod coding_jobs;
 mod congestion;
 mod contested_maps;
+mod control;
 mod duty;
 mod epochs;
 mod evidence;
