@@ -45,6 +45,8 @@ const TRIES_FOR_A_SAMPLE: u32 = 8;
 /// The loss is an average over about this many probes, since runs of loss even out slowly.
 const LOSS_SAMPLES: f64 = 1000.0;
 const FEWEST_LOSS_SAMPLES: f64 = 30.0;
+/// With this many, the estimate for a path that loses nothing is a quarter of a percent.
+const GOOD_LOSS_SAMPLES: f64 = 200.0;
 /// Where probes are few, it is over those of about this long, as far as this many are left.
 const LOSS_MEMORY: (Duration, f64) = (ms(30_000), 100.0);
 
@@ -406,7 +408,12 @@ impl Peers {
         self.loss_with_margin(0.0)
     }
 
-    /// The same, raised by `margin` standard errors of the estimate.
+    /// Whether further probes would do little for that estimate.
+    pub fn knows_loss_well(&self) -> bool {
+        self.loss_samples >= GOOD_LOSS_SAMPLES
+    }
+
+    /// The same loss, raised by `margin` standard errors of the estimate.
     pub fn loss_with_margin(&self, margin: f64) -> Option<f64> {
         let (lost, samples) = (self.first_probes_lost, self.loss_samples);
         let round_trip_loss = lost + margin * (lost / samples).sqrt() + 1.0 / samples;
