@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use kestrel_protocol::{Body, Counter, Event, Fingerprint, Message, Route, Shown, ValidatorIndex};
 use kestrel_shred::{CodedSet, Slot};
 
-use crate::net::{Net, bytes, file, id_of, ms};
+use crate::net::{Net, Sent, bytes, file, id_of, ms};
 use crate::traffic::{is_push, message};
 
 /// Sixteen nodes that have settled on a small block in each slot, up to slot 20.
@@ -74,8 +74,22 @@ fn the_timers_of_a_nearly_idle_node_wake_it_little_more_than_once_in_a_pulse() {
             net.run(1);
         }
     }
-    let gaps = Vec::from_iter(wake_ups.iter().take(60).map(|it| it.0 / 100_000 % 4000));
-    assert!(wake_ups.len() < 200, "{} wake-ups in 10 s: {gaps:?}", wake_ups.len());
+    assert!(wake_ups.len() < 190, "{} wake-ups in 10 s", wake_ups.len());
+}
+
+#[test]
+fn a_node_sends_under_twenty_wishes_a_second_unless_its_blocks_are_large() {
+    let mut file = file([1; 24]);
+    (file.protocol.fanout, file.protocol.stripes) = (8, Some(true));
+    let mut net = Net::new(file);
+    net.chain(0..15, 2000);
+    for (slots, len, expected) in [(15..20, 2000, 10..20), (20..25, 2_000_000, 25..51)] {
+        net.record();
+        net.chain(slots, len);
+        let is_wish = |it: &&Sent| matches!(message(&it.body), Some(Message::Wish(..)));
+        let wishes = net.recorded().iter().filter(is_wish).count();
+        assert!(expected.contains(&(wishes / 24 / 2)), "{wishes} from 24 nodes in 2 s");
+    }
 }
 
 /// Four nodes that hear only what is injected, and two versions of slot 0, each of two sets.

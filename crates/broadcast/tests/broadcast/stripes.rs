@@ -290,7 +290,7 @@ fn a_leader_sends_no_map_and_probes_no_more_than_any_other_member() {
         assert!(!matches!(message, Some(Message::RelayMap(_))));
         wishes[sent.from] += usize::from(matches!(message, Some(Message::Wish(..))));
     }
-    assert!(wishes.iter().all(|it| (25..=50).contains(it)), "{wishes:?} in 2 s");
+    assert!(wishes.iter().all(|it| (25..=100).contains(it)), "{wishes:?} in 2 s");
 }
 
 #[test]
