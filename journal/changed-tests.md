@@ -237,3 +237,9 @@ The same reader kept three changes of scripts. That of 1322 waits for a delay th
 
 Two tests of the audit follow deliberate changes, and assert what they did. That of a narrow hop also expects the status's new `spoils_batches` to be false.
 That of a small block declares links of 1 Gbit/s, which is what an undeclared link used to count as (bug 750). Neither has had a second reader.
+
+## A start that a ruined log has lost
+
+Seed 8659935487 failed at `9739ceb6` with "begins its chain elsewhere than at its start". A late joiner lost the end of its only segment, and was recovered with a root in one lane and no start in the others.
+A second `start_from_cut` was then a root for those lanes, as [the page on lanes](../docs/lanes.md) says, and they were fetched from genesis. The model still took them to await a start, since they had once been given one.
+It now notes that a ruined log has lost them, and then requires genesis. The seed passed with only that change. Its story differs on wire format 7, so it has no test.
