@@ -47,10 +47,11 @@ async function executeUpTo(id: string): Promise<void> {
 async function leadOwnSlots(me: string): Promise<never> {
   for (let slot = 0; ; slot++) {
     try {
-      const { genesisUnixMs, slotMs, slot: running } = await node.call('GetStatus', {});
+      const { slotTimes, slot: running } = await node.call('GetStatus', {});
       slot = Math.max(slot, running ?? 0);
       const { leaders } = await node.call('GetLeaders', { firstSlot: slot, count: 1 });
-      await sleep(genesisUnixMs + slot * slotMs - Date.now());
+      const { firstSlot, startUnixNanos, slotNanos } = slotTimes.findLast((it) => it.firstSlot <= slot)!;
+      await sleep((startUnixNanos + (slot - firstSlot) * slotNanos) / 1e6 - Date.now());
       if (leaders[0].toString('hex') !== me) continue;
       await consensus.lead(slot, async (parent) => pool.choose(await blocks.chain(parent, state.head.slot)));
     } catch (error) {

@@ -1,4 +1,4 @@
-// Takes the chain through its life on real nodes: load, a crash, a joiner with users, and forgetting.
+// Takes the chain through its life on real nodes: a joiner with users, a crash, shorter slots, and forgetting.
 import assert from 'node:assert/strict';
 import { type ChildProcess, execFileSync, spawn } from 'node:child_process';
 import { generateKeyPairSync } from 'node:crypto';
@@ -17,9 +17,9 @@ import type { Line } from '../src/main.js';
 
 const { values: options } = parseArgs({
   options: {
-    blocks: { type: 'string', default: '300' },
-    'slot-ms': { type: 'string', default: '100' },
-    'blocks-per-snapshot': { type: 'string', default: '50' },
+    blocks: { type: 'string', default: '320' },
+    'slot-ms': { type: 'string', default: '200' },
+    'blocks-per-snapshot': { type: 'string', default: '40' },
     port: { type: 'string', default: '7920' },
   },
 });
@@ -40,17 +40,12 @@ process.on('exit', (code) => {
 });
 process.on('SIGINT', () => process.exit(1)).on('SIGTERM', () => process.exit(1));
 
-kestrel(
-  'init',
-  work,
-  '--nodes',
-  VALIDATORS,
-  '--followers',
-  1,
-  '--port',
-  PORT,
-  '--slot-ms',
-  options['slot-ms'],
+/** The slot time is halved from this slot on, which comes after the users have begun. */
+const [SLOT_MS, CHANGE] = [Number(options['slot-ms']), 5 * PER_SNAPSHOT];
+const shape = ['--nodes', VALIDATORS, '--followers', 1, '--slot-ms', SLOT_MS, '--last-slot', CHANGE - 1];
+kestrel('init', work, '--port', PORT, ...shape);
+const genesis = Number(
+  /genesis_unix_ms = (\d+)/.exec(fs.readFileSync(join(work, 'validators.toml'), 'utf8'))![1],
 );
 const voters = Array.from({ length: VALIDATORS }, () =>
   generateKeyPairSync('ed25519', {
@@ -62,6 +57,17 @@ const validators = voters.map((it, index) => ({
   node: kestrel('keygen', '--show', file(index, 'node.key')),
   voter: it.publicKey,
 }));
+const faster = {
+  firstSlot: CHANGE,
+  lastSlot: 1e9,
+  slotMs: SLOT_MS / 2,
+  startUnixMs: genesis + CHANGE * SLOT_MS,
+  validators: validators.map((it, index) => ({
+    key: Buffer.from(it.node, 'hex').toString('base64'),
+    stake: 1000,
+    address: `127.0.0.1:${PORT + index}`,
+  })),
+};
 for (let index = 0; index <= RPC; index++) {
   const settings = fs.readFileSync(file(index, 'node.toml'), 'utf8');
   fs.writeFileSync(file(index, 'node.toml'), `allow_forgetting = true\n${settings}`);
@@ -73,7 +79,7 @@ for (let index = 0; index <= RPC; index++) {
     tokenFile: file(index, 'api.token'),
     folder: file(index, ''),
     validators,
-    epochs: [],
+    epochs: [faster],
     stateBytes: STATE_BYTES,
     blocksPerSnapshot: PER_SNAPSHOT,
     ...(index === RPC ? { upstreams } : { seat: { index, secret: voters[index].privateKey } }),
@@ -167,7 +173,8 @@ await until('every transaction final', () => pending.size === 0);
 
 for (const index of [0, RPC]) {
   const node = new Kestrel(`127.0.0.1:${PORT + index}`, file(index, 'api.token'));
-  const { root, start } = await node.call('GetStatus', {});
+  const { root, start, slotMs } = await node.call('GetStatus', {});
+  assert(slotMs === SLOT_MS / 2 && root!.slot! > CHANGE, `node ${index} has not changed its slot time`);
   assert(root!.slot! - start!.slot! < root!.slot! / 2, `node ${index} has kept most of its history`);
   await assert.rejects(node.call('AwaitBlock', { id: Buffer.alloc(32) }), { code: status.OUT_OF_RANGE });
 }
