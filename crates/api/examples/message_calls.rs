@@ -1,4 +1,4 @@
-//! Times each call for messages through the library, gRPC and the command, between two members on loopback.
+//! Times each call for messages and votes through the library, gRPC and the command, between two members on loopback.
 //!
 //! ```sh
 //! cargo build --release && cargo run --release -p kestrel-api --example message_calls -- target/release/kestrel
@@ -15,8 +15,8 @@ use kestrel_api::server::{Options, Server};
 use kestrel_api::{Address, Client, Target};
 use kestrel_messages::{MAX_MESSAGE_BYTES, Messenger};
 use kestrel_node::{
-    Bytes, Cluster, ClusterId, Config, Topic, Transport, Validator, ValidatorFile, block_on,
-    generate_key,
+    Bytes, Cluster, ClusterId, Config, MAX_VOTE_BYTES, Topic, Transport, Validator, ValidatorFile,
+    block_on, generate_key,
 };
 use rustix::time::{ClockId, clock_gettime};
 
@@ -98,13 +98,49 @@ async fn time(name: &str, len: usize, call: impl AsyncFn() -> Result<()>) -> Res
     Ok(())
 }
 
+/// Times votes from their call to their reader, slowly enough for their share. One that takes 100 ms counts as lost.
+async fn time_votes(
+    name: &str,
+    send: impl AsyncFn(Bytes) -> Result<()>,
+    mut next: impl AsyncFnMut() -> Result<Bytes>,
+) -> Result<()> {
+    const COUNT: usize = 300;
+    for len in [200, 1392, MAX_VOTE_BYTES] {
+        let mut times = Vec::new();
+        for _ in 0..COUNT {
+            tokio::time::sleep(Duration::from_micros(2000 + len as u64)).await;
+            let bytes = Bytes::from_iter(std::iter::repeat_with(|| fastrand::u8(..)).take(len));
+            let began = Instant::now();
+            send(bytes.clone()).await?;
+            let arrival = async { while next().await.is_ok_and(|it| it != bytes) {} };
+            if tokio::time::timeout(Duration::from_millis(100), arrival).await.is_ok() {
+                times.push(began.elapsed().as_secs_f64() * 1e3);
+            }
+        }
+        times.sort_by(f64::total_cmp);
+        let (median, p99, lost) =
+            (times[times.len() / 2], times[times.len() * 99 / 100], COUNT - times.len());
+        println!(
+            "{name:<24} {len:>9} bytes: p50 {median:>7.2}, p99 {p99:>7.2} ms; {lost} of {COUNT} lost"
+        );
+    }
+    Ok(())
+}
+
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<()> {
     let (folder, [near, far]) = (tempfile::tempdir()?, start_nodes()?);
     let target = serve(near.clone(), &folder.path().join("near")).await?;
-    echo(&far, serve(far.clone(), &folder.path().join("far")).await?).await?;
+    let far_target = serve(far.clone(), &folder.path().join("far")).await?;
+    echo(&far, far_target.clone()).await?;
     let (library, grpc, to) = (Messenger::of(&near)?, Client::connect(&target).await?, far.key());
     let [own, remote] = TOPICS;
+    let mut votes = far.votes(own).await?;
+    let send = async |bytes| Ok(near.send_vote(to, own, bytes).await?);
+    time_votes("vote, library", send, async || Ok(votes.next().await?.bytes)).await?;
+    let mut votes = Client::connect(&far_target).await?.votes(remote).await?;
+    let send = async |bytes| Ok(grpc.send_vote(to, remote, bytes).await?);
+    time_votes("vote, gRPC", send, async || Ok(votes.next().await?.bytes)).await?;
     for len in [250, 1 << 20, MAX_MESSAGE_BYTES] {
         let bytes = Bytes::from_iter(std::iter::repeat_with(|| fastrand::u8(..)).take(len));
         let check = |answer: Bytes| assert!(answer == bytes, "the answer was changed");

@@ -163,6 +163,10 @@ fn listen_on(address: SocketAddr, config: &Config) -> io::Result<(Socket, UdpSoc
 
 async fn cannot_bind(file: &NodeFile, bind: SocketAddr, error: io::Error) -> Finding {
     match status_of_running_node(file).await {
+        Some(status) if !status.warnings.is_empty() => Finding::Warning(
+            "the node is running, and has found faults in the set-up".into(),
+            status.warnings.join("; and "),
+        ),
         Some(status) => Finding::Unknown(format!(
             "the node is running and {}; stop it to probe each peer from its port",
             match status.current {

@@ -31,6 +31,7 @@ async fn the_doctor_the_status_and_the_log_name_a_member_with_another_wire_forma
     eventually(async || net.at(0, "doctor").mentions(&text).then_some(())).await;
     net.start(0);
     warns(&net, 0, &text).await;
+    net.at(0, "doctor").says(0, "stop that member, give it the release that this node runs");
 }
 
 #[tokio::test]

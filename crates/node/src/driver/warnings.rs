@@ -65,8 +65,11 @@ pub(super) struct Warnings {
 
 /// What to tell an operator of a `member` whose datagrams begin with another `version` than this program's.
 pub fn other_format_advice(member: SocketAddr, version: u8) -> String {
-    let (older, newer) =
-        if version < WIRE_VERSION { ("it", "this node") } else { ("this node", "that member") };
+    let (older, newer) = if version < WIRE_VERSION {
+        ("that member", "this node")
+    } else {
+        ("this node", "that member")
+    };
     format!(
         "the member at {member} speaks wire format {version}, and this node speaks {WIRE_VERSION}, so neither hears the other; \
          stop {older}, give it the release that {newer} runs, and start it on the same folder"
