@@ -40,3 +40,5 @@ Cutting datagrams in the node needs a new kind of packet and a buffer for halves
 Never forbidding fragments would mend the second row, but hosts would then stop learning the MTU in the first.
 
 The result does not say which direction is narrow. A hostile peer can make its own path seem narrow, by echoing only short probes. That changes nothing but the report.
+
+This page describes format 6. Paths now fit themselves: see [the sizes of paths](path-sizes.md).

@@ -173,11 +173,11 @@ mod tests {
     }
 
     #[test]
-    fn a_route_fails_only_if_it_would_fragment_a_full_packet() {
+    fn a_route_fails_only_if_it_cannot_carry_the_least_size() {
         let (v4, v6) = ("192.0.2.1:1".parse().unwrap(), "[2001:db8::1]:1".parse().unwrap());
-        assert!(matches!(judge_mtu(1460, v4), Finding::Good(_)));
-        assert!(matches!(judge_mtu(1459, v4), Finding::Failure(..)));
-        assert!(matches!(judge_mtu(1480, v6), Finding::Good(_)));
-        assert!(matches!(judge_mtu(1479, v6), Finding::Failure(..)));
+        assert!(matches!(judge_mtu(1260, v4), Finding::Good(_)));
+        assert!(matches!(judge_mtu(1259, v4), Finding::Failure(..)));
+        assert!(matches!(judge_mtu(1280, v6), Finding::Good(_)));
+        assert!(matches!(judge_mtu(1279, v6), Finding::Failure(..)));
     }
 }

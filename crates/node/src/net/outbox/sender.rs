@@ -156,10 +156,9 @@ impl Sender {
         done
     }
 
-    /// Sends the datagrams of a refused GSO batch one by one. That works if the route is too narrow
-    /// for them, since the kernel cuts a single datagram into fragments but not those of a batch.
+    /// Sends the datagrams of a refused GSO batch one by one. That works if only the batching is refused.
     ///
-    /// That refusal is not remembered. A route changes, and one forged ICMP message can narrow it,
+    /// That refusal is not remembered. A route changes,
     /// so the next batch is offered whole again, at the cost of one system call. Only `EIO` is
     /// remembered: with it Linux says that the device cannot offload checksums, or uses IPsec.
     ///

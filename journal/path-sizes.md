@@ -1,0 +1,57 @@
+# The sizes of paths
+
+## The problem
+
+Format 6 needed an MTU of 1,460. Behind WireGuard it lived on fragments, and under loss the receiver's memory for those filled up ([bug 2031](bugs/2031-a-tunnel-with-loss-ended-delivery.md)).
+A jumbo path gained nothing. [The envelope](wire-7.md) can pack and halve for any size, so the question was how a node learns the sizes of 2,000 paths for under 5 kB of probes a second.
+
+## The design
+
+| what limits a path | how it is found | how soon |
+| --- | --- | --- |
+| this node's interface | the routes to eight peers, every 5 s | before the first datagram |
+| the peer's interface | the peer tells everyone, and each new process, by a short probe | half a round trip; up to 0.5 s after a restart |
+| a hop at either end | half of a round's eight paths lose the usual size, so that end lowers all and tells everyone | within 14 s among 40 nodes, in virtual time |
+| a hop on one path | that path's turn, or a `Receipt` that shows heavy loss | under 3 s after the receipt |
+| nothing below a jumbo size | a trial, which the path's own traffic pays for | three round trips after its first 16 kB |
+
+## Where it departs from the first specification
+
+| specified | built | why |
+| --- | --- | --- |
+| A path has 1,232 bytes until the peer has told its largest. | It has 1,452. | Most pairs of 2,000 never exchange a receipt, so ordinary clusters would have sent halves for ever. The narrow end knows, and speaks up. |
+| `largest` rides in a `Receipt`. | It is in each probe and echo. | A node that gets nothing sends no receipt. A probe is also acknowledged, and passes between a follower and its upstream. |
+| An echo is short, since each sender tests its own direction. | The echo of a lone probe is as long as the probe. | A hop that narrows only inwards would have to be found by each of 2,000 senders, at eight paths in 10 s: 40 minutes. With long echoes the narrow end finds it in one round. Batches and jumbo probes do get short echoes. |
+| `largest` is what passes on most paths. | The majority only ever lowers a node to 1,232. | In a cloud most paths leave the region, at 1,500. That would have ruled out the jumbo paths inside it. |
+| Each jumbo path is proved again each minute. | Only one that has carried 64 times the cost of its last trial is. | 2,000 batches of 18 kB a minute are 600 kB a second. |
+| Eight tests without an answer lower a size. | Sixteen whole trains before one long echo do, by [the coin](narrow-paths.md). | With eight, a sound path that lost every other step was lowered in 7 checks of 2,000. |
+
+Sockets now set `IP_PMTUDISC_PROBE`. A batch then has "don't fragment" as a lone datagram has, and a forged ICMP message changes nothing that is sent. The price is that a tunnel which does send ICMP
+no longer gets fragments meanwhile, and that an MTU under 1,260 no longer works at all.
+
+## What went wrong
+
+- **Two sites wavered.** A node first stopped calling its link narrow when six of eight paths passed. With half of the peers behind a tunnel a sample does that by chance, and its unchecked paths then lost whole shreds.
+  It now takes a lead of 16, where a failure counts twice.
+- **The first round began before the interface was read,** so at an MTU of 1,460 a node had 20 to 34 sends refused.
+- **A leader's paths never went jumbo,** since only runs were counted, and a leader sends its heads single shreds.
+- **A trial that was due said so with a deadline of time zero.** The layers above took that for a pause, and dropped the sets that they kept for pushes: 88% of pairs were on time at an MTU of 9,000.
+
+## Results
+
+Five real nodes, one behind an MTU of 1,420 with 2% loss, and blocks of 4 MB: that node had 36 of 52 on time under `cc66ecaa`, and has 52 of 52.
+The audit runs real nodes at 1,280, 1,460, 1,500, 9,000 and a mix, and narrows a path under load with and without ICMP. No datagram is fragmented.
+
+`promise.toml` with 150 nodes and eight blocks of 1 MB holds all five promises at each size:
+
+| MTU | 1,280 | 1,500 | 9,000 |
+| --- | --- | --- | --- |
+| bytes for each block byte, to a live node | 1.82 | 1.75 | 2.25 |
+
+The last figure is mostly the first trials, which cost 27 kB a path once: 4 MB beside a run of 8 MB. In a steady stream they are under a fiftieth.
+
+## What is left
+
+- A hop of 1,420 that is not the node's own interface gives 1,232, and one of 8,500 gives 1,452. Nothing between is searched for.
+- A follower's feed is never jumbo, since an upstream may not probe a guest.
+- The first trials of a node with 2,000 jumbo peers send 54 MB, 32 paths at a time, and do not give way to blocks.
