@@ -97,6 +97,10 @@ impl Jobs {
         self.queued.pop_front()
     }
 
+    pub(crate) fn are_all_back(&self) -> bool {
+        self.out == 0
+    }
+
     pub(crate) fn note_done(&mut self) {
         self.out -= 1;
     }

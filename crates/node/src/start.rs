@@ -34,7 +34,7 @@ use crate::node::Node;
 use crate::open::{Opened, open};
 use crate::quic::Lender;
 use crate::serving::Serving;
-use crate::shards::{Setting, Shards, usual_width};
+use crate::shards::{Plan, Setting, Shards, usual_width};
 use crate::signer::Signing;
 use crate::takeover::{HostKeys, Tenure};
 use crate::transport::Transport;
@@ -145,9 +145,11 @@ fn launch(
         quic: dock.clone(),
         beats: config.least_turn..=config.turn,
     };
-    let shards =
-        Shards::start(&mut layers, width, config.hook.is_none().then_some(&outbox), &setting);
-    let shards = shards.map_err(StartError::Threads)?;
+    let sends_like = config.hook.is_none().then(|| outbox.sibling());
+    let mut shards = Shards::new(Plan { width, outbox: sends_like, setting });
+    if config.shards.is_some() {
+        shards.start(&mut layers).map_err(StartError::Threads)?;
+    }
     let readers = Readers::new(socket, config.flood_filter_threads);
     readers.share_port_with(dock.clone());
     let (hook, link_watch) = (config.hook.take(), LinkWatch::default());

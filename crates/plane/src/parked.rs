@@ -128,6 +128,13 @@ impl Parked {
             .chain([Waiting::Unvetted(unvetted)])
     }
 
+    pub(crate) fn release_all(&mut self) -> Vec<Waiting> {
+        Vec::from_iter(self.groups.keys().copied())
+            .into_iter()
+            .flat_map(|it| self.release(it))
+            .collect()
+    }
+
     /// Relay maps sort before sets.
     fn waiting_for_maps(&self) -> impl Iterator<Item = (Slot, RelayMapId, &Group)> {
         self.groups.iter().map_while(|(awaited, group)| match *awaited {

@@ -50,7 +50,7 @@ impl<T> Shared<T> {
 
 /// Sends shreds on, each at most once and within budgets.
 pub(crate) trait Router: Send {
-    /// A router for one of `width` shards, which shares this one's budgets.
+    /// A router for one of `width` shards, which shares this one's budgets and knows what it has relayed.
     fn sibling(&self, view: &View, width: Width) -> Box<dyn Router>;
 
     /// Goes by `view` from now on.

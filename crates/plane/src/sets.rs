@@ -5,9 +5,11 @@
 
 use std::collections::BTreeMap;
 
+use kestrel_link::cluster::Cluster;
 use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::env::Env;
 use kestrel_link::io::port::Port;
+use kestrel_link::wire::class::{Class, Width};
 use kestrel_link::wire::packet::{Route, UnhashedBarePacket};
 use kestrel_shred::{Header, Place, SetId, Shred, Slot, Unhashed, VerifiedHeader, VerifiedShred};
 
@@ -19,6 +21,9 @@ use crate::slabs::Slabs;
 /// the garblers. A leader that codes every set badly would otherwise cost each node several slots
 /// of CPU time.
 const MOST_QUICK_SEARCHES: usize = 8;
+
+/// Several shards divide those, but each has at least this many.
+const FEWEST_QUICK_SEARCHES: usize = 2;
 
 #[expect(clippy::large_enum_variant, reason = "a box would cost each shred one more cache miss")]
 enum Stage {
@@ -142,12 +147,17 @@ impl SlotSets {
     }
 
     /// Slows a search that a set has just begun by this `outcome`, if the slot has had too many.
-    fn limit_searches(&mut self, SetKey { number, id, .. }: SetKey, outcome: &InsertOutcome) {
+    fn limit_searches(
+        &mut self,
+        SetKey { number, id, .. }: SetKey,
+        outcome: &InsertOutcome,
+        most: usize,
+    ) {
         if !matches!(outcome, InsertOutcome::Garbled) {
             return;
         }
         self.searches += 1;
-        if self.searches > MOST_QUICK_SEARCHES
+        if self.searches > most
             && let Some(Stage::Partial(partial)) = self.get_mut(number, id).map(|it| &mut it.stage)
         {
             partial.search_slowly();
@@ -156,14 +166,40 @@ impl SlotSets {
 }
 
 /// The sets of the slots that are live, and of those that are being repaired.
-#[derive(Default)]
 pub(crate) struct Sets {
     slots: BTreeMap<Slot, SlotSets>,
     slabs: Slabs,
     changed: Changed,
+    /// How many sets of a slot may search at full speed here.
+    quick_searches: usize,
+}
+
+impl Default for Sets {
+    fn default() -> Self {
+        let (slots, slabs, changed) = Default::default();
+        Self { slots, slabs, changed, quick_searches: MOST_QUICK_SEARCHES }
+    }
 }
 
 impl Sets {
+    /// Divides the sets among `width` shards. Their progress must have been taken.
+    pub(crate) fn split(&mut self, cluster: &Cluster, width: Width) -> Vec<Self> {
+        let quick_searches = FEWEST_QUICK_SEARCHES.max(MOST_QUICK_SEARCHES / width.get());
+        let mut parts =
+            Vec::from_iter((0..width.get()).map(|_| Self { quick_searches, ..Self::default() }));
+        for (slot, sets) in std::mem::take(&mut self.slots) {
+            for (number, versions) in
+                sets.places.into_iter().enumerate().filter(|it| !it.1.is_empty())
+            {
+                let part = &mut parts[Class::of_set(cluster, slot, number as u16).shard(width)];
+                let places = &mut part.slots.entry(slot).or_default().places;
+                places.resize_with(number, Vec::new);
+                places.push(versions);
+            }
+        }
+        parts
+    }
+
     /// The progress of a set, if it has changed since it was last taken.
     pub(crate) fn take_progress(&mut self, key: SetKey) -> Option<Progress> {
         let set = self.slots.get_mut(&key.slot)?.get_mut(key.number, key.id)?;
@@ -315,7 +351,7 @@ impl Sets {
         let outcome = set.insert(env, &mut self.changed, (route, index), |partial, header| {
             partial.insert_verified(env, out, header, shred)
         });
-        sets.limit_searches(key, &outcome);
+        sets.limit_searches(key, &outcome, self.quick_searches);
         outcome
     }
 
@@ -361,7 +397,7 @@ impl Sets {
         let outcome = set.insert(env, &mut self.changed, (route, index), |partial, header| {
             partial.insert_bare(env, out, &self.slabs, header, bare, vetted_from)
         });
-        sets.limit_searches(SetKey { slot, number, id }, &outcome);
+        sets.limit_searches(SetKey { slot, number, id }, &outcome, self.quick_searches);
         Some(outcome).filter(|it| !matches!(it, InsertOutcome::Rebuilding))
     }
 
@@ -406,7 +442,7 @@ impl Sets {
             self.slabs.note_rebuilt(set.header.len as usize);
         }
         self.changed.note(set);
-        sets.limit_searches(key, &outcome);
+        sets.limit_searches(key, &outcome, self.quick_searches);
         outcome
     }
 }

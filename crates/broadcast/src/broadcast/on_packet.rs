@@ -45,7 +45,10 @@ impl Broadcast {
             Referral::Guest => {
                 return self.outputs.push_back(Output::FromGuest(came.from, came.packet));
             }
-            Referral::Stray => return self.order(Order::Handle(came)),
+            Referral::Stray => {
+                link.out.draw_probe(&link.env, came.from);
+                return self.order(Order::Handle(came));
+            }
             Referral::Unopened => self.handle_or_keep(link, came),
             Referral::Tail(slot) if !self.fetcher.asks_for_tail(slot) => {
                 Err(DropReason::ShredSpare)

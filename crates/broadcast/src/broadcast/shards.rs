@@ -103,18 +103,26 @@ pub(super) fn make_view(relay_maps: &mut RelayMaps, ingest: &Ingest, held: &Held
 }
 
 impl Broadcast {
-    /// Gives all sets to `width` shards, which the driver is to run. Call it before the first datagram. The driver must then
+    /// Gives all sets to `width` shards, which the driver is to run. The driver must then
     /// drain [`take_deliveries`](Self::take_deliveries) after each batch of inputs, and pass on what the shards [report](Self::hear).
     ///
     /// Unless they `send_themselves`, their runs leave through the link.
     pub fn split(&mut self, link: &mut Link, width: Width, send_themselves: bool) -> Vec<Remote> {
-        assert!(self.apart.is_none(), "the sets have been given away already");
+        assert!(self.may_split(), "the sets have been given away already, or a job has one");
         self.give_orders(link);
         link.out.lines.set_width(width);
         let queues = std::iter::repeat_with(Vec::new).take(width.get()).collect();
         self.apart = Some(Apart { width, link_view: LinkView::of(link), queues }.into());
-        let shards = self.shard.as_mut().expect("no turn is under way").split(width);
-        shards.into_iter().map(|shard| Remote::new(shard, link, send_themselves)).collect()
+        let shards =
+            self.shard.as_mut().expect("no turn is under way").split(&link.env.cluster, width);
+        let shards = shards.into_iter().map(|it| Remote::new(it, link, send_themselves)).collect();
+        self.give_orders(link);
+        shards
+    }
+
+    /// Whether it still has one shard, and no job is out.
+    pub fn may_split(&self) -> bool {
+        self.apart.is_none() && self.jobs.are_all_back()
     }
 
     /// Calls `deliver` for each shard that has something waiting, with its number.

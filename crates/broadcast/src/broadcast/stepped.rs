@@ -71,7 +71,7 @@ impl Stepped {
 }
 
 impl Broadcast {
-    /// Gives all sets to shards that this broadcast runs by itself. Call it before the first datagram.
+    /// Gives all sets to shards that this broadcast runs by itself.
     pub fn split_in_place(&mut self, link: &mut Link, how: Stepping) {
         let (mut shards, rng) = (self.split(link, how.width, false), link.out.rng.fork());
         if how.delay.is_zero() {

@@ -1,16 +1,20 @@
 //! Nodes with several shards, whose orders and reports take time.
 
-use kestrel_protocol::{Body, Counter, Event, Route, Stepping};
+use kestrel_protocol::{Body, Counter, Event, Route, Stepping, ValidatorFile};
 use kestrel_shred::{CodedSet, Slot};
 
 use crate::net::{Net, bytes, file, four_shards, id_of, ms};
 use crate::scene::{Scene, VICTIM};
 
 /// Each set has a tree of its own, so neighbouring sets are in different shards.
-fn net_of(count: usize, shards: Stepping) -> Net {
+fn file_of(count: usize) -> ValidatorFile {
     let mut file = file(vec![1; count]);
     file.protocol.sets_per_tree = 1;
-    Net::with_shards(file, Some(shards))
+    file
+}
+
+fn net_of(count: usize, shards: Stepping) -> Net {
+    Net::with_shards(file_of(count), Some(shards))
 }
 
 fn scene(delay_ms: u64) -> Scene {
@@ -38,6 +42,43 @@ fn blocks_arrive_without_repair_however_many_shreds_are_steered_wrongly() {
             assert!(node.count(Counter::StrayShreds) > 0 || astray == 0.0);
         }
     }
+}
+
+#[test]
+fn a_node_that_takes_several_shards_amid_a_wave_loses_nothing_and_relays_nothing_twice() {
+    let relayed = |splits_after: Option<u64>| {
+        let mut scene = Scene::among(Net::with_shards(file_of(10), None));
+        // The second set's shreds are parked, since it has no header yet.
+        (1..60).for_each(|index| scene.send_bare(1, index));
+        for index in 0..=255 {
+            if splits_after == Some(index.into()) {
+                scene.net.with(VICTIM.get(), |node, _| node.split_in_place(four_shards()));
+                (0..index).for_each(|again| scene.send_whole(0, again));
+            }
+            scene.send_whole(0, index);
+        }
+        (60..128).chain([0]).for_each(|index| scene.send_whole(1, index));
+        scene.send_enough(2);
+        scene.net.run(50);
+        assert!(scene.holds_the_block(), "{splits_after:?}");
+        scene.count(Counter::RelayedShreds) + scene.count(Counter::RelayedRebuiltShreds)
+    };
+    assert_eq!([Some(100), Some(200)].map(relayed), [relayed(None); 2]);
+}
+
+#[test]
+fn peers_soon_learn_that_a_node_has_taken_several_shards() {
+    let mut net = Net::with_shards(file_of(12), None);
+    let mut chain = net.chain(0..2, 700_000);
+    net.with(1, |node, _| node.split_in_place(four_shards()));
+    let mut strays = Vec::new();
+    for slot in 2..6 {
+        chain.push(net.publish(slot, chain.last().copied(), &bytes(700_000, slot)));
+        net.run(390);
+        strays.push(net.nodes[1].count(Counter::StrayShreds));
+    }
+    assert!(strays[0] > 0 && strays[1] == strays[3], "{strays:?}");
+    assert!(chain.iter().all(|&it| net.nodes[1].completed(it) == Some(false)));
 }
 
 #[test]

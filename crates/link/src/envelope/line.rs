@@ -91,6 +91,8 @@ pub(super) struct Line {
     pub(super) introduction: Introduction,
     answered_for: Time,
     probed_at: Time,
+    /// Whether its next messages are to draw a probe.
+    pub(super) is_misaddressed: bool,
     receipt_time: Option<u32>,
 }
 
@@ -124,6 +126,14 @@ impl Line {
         let stream = self.stream(class);
         stream.next += 1;
         stream.next - 1
+    }
+
+    /// The `to` of the next datagrams.
+    pub(super) fn addressee(&mut self, has_messages: bool) -> u32 {
+        match has_messages && std::mem::take(&mut self.is_misaddressed) {
+            true => self.process.wrapping_add(1).max(1),
+            false => self.process,
+        }
     }
 
     /// No number from this one on has been used.

@@ -55,7 +55,7 @@ impl Lines {
         *locked(&self.shared.own)
     }
 
-    /// Says how many shards this process has. Call it before the first datagram.
+    /// Says how many shards this process has. Peers learn that when they next probe it.
     pub fn set_width(&self, width: Width) {
         locked(&self.shared.own).width = width;
     }
@@ -108,6 +108,15 @@ impl Lines {
         if it.process != ProcessId::default() {
             self.with(peer, |line| line.introduce(now, asked_at, it));
         }
+    }
+
+    /// Has the next datagram for the member `peer` name another process than it is, unless it has just been probed.
+    pub(crate) fn misaddress_if_due(&self, now: Time, peer: ValidatorIndex) -> bool {
+        self.with(peer, |line| {
+            let is_due = line.probe_if_due(now);
+            line.is_misaddressed |= is_due;
+            is_due
+        })
     }
 
     pub(crate) fn forget_peer(&self, peer: ValidatorIndex) {

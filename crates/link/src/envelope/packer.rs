@@ -13,7 +13,7 @@ use crate::envelope::lines::Lines;
 use crate::envelope::train::{Rank, Train};
 use crate::io::run::Parcel;
 use crate::time::Time;
-use crate::wire::class::Width;
+use crate::wire::class::{Class, Width};
 use crate::wire::datagram::Head;
 use crate::wire::message::Batching;
 use crate::wire::packet::Body;
@@ -94,7 +94,9 @@ impl Packer {
             let mut stamp = [0, 0, Head::time_of(now)];
             if !to.is_guest() {
                 self.lines.with(to, |line| {
-                    stamp[..2].copy_from_slice(&[self.lines.process, line.process]);
+                    let has_messages =
+                        load.datagrams[start..].iter().any(|it| it.class == Class::MESSAGES);
+                    stamp[..2].copy_from_slice(&[self.lines.process, line.addressee(has_messages)]);
                     let datagrams = load.datagrams[start..].iter_mut();
                     datagrams.for_each(|laid| laid.number = line.take_number(laid.class));
                 });

@@ -64,6 +64,13 @@ impl Outputs {
         }
     }
 
+    /// Has the member `peer` probe this node, since the answer tells it a width that it does not seem to know (W3).
+    pub fn draw_probe(&mut self, env: &Env, peer: ValidatorIndex) {
+        if self.lines.misaddress_if_due(env.now, peer) {
+            self.ask_for_process(env, peer);
+        }
+    }
+
     /// Anyone with a recording can draw this probe, so a silent address pays for it from its allowance (T4).
     fn ask_for_process(&mut self, env: &Env, peer: ValidatorIndex) {
         let nonce = self.nonce(env);

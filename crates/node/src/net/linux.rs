@@ -140,7 +140,7 @@ pub fn report_destinations(socket: &UdpSocket) -> io::Result<()> {
     is_set.then_some(()).ok_or_else(io::Error::last_os_error)
 }
 
-/// Opens another socket at the address of `receiver`. Unless [`claim_arrivals`] or [`steer`] succeeds, it takes some arrivals.
+/// Opens another socket at the address of `receiver`. Unless [`claim_arrivals`] succeeds, it takes some arrivals.
 ///
 /// A node binds its first socket without `SO_REUSEPORT`, so a second node is still refused the port.
 pub fn open_twin(receiver: &UdpSocket) -> io::Result<UdpSocket> {
@@ -170,13 +170,19 @@ pub fn claim_arrivals(receiver: &UdpSocket) -> io::Result<()> {
     attach(receiver, &mut [step(libc::BPF_RET | libc::BPF_K, 0, 0)])
 }
 
-/// Opens `width` sockets at the address of `receiver`, which has had no twin yet. The kernel gives each the datagrams of its
-/// classes, and `receiver` all others.
-pub fn steer(receiver: &UdpSocket, width: Width) -> io::Result<Vec<UdpSocket>> {
+/// Opens `width` sockets at the address of `receiver`, which has had no twin yet. They get nothing before [`steer`].
+pub fn open_for_shards(receiver: &UdpSocket, width: Width) -> io::Result<Vec<UdpSocket>> {
+    let shards = (0..width.get()).map(|_| open_twin(receiver)).collect::<io::Result<_>>()?;
+    claim_arrivals(receiver)?;
+    // The kernel runs a program only if the first socket that it finds has this option.
+    SockRef::from(receiver).set_reuse_port(true).map(|()| shards)
+}
+
+/// Has each of so many `shards` get the datagrams of its classes, and `receiver` all others.
+pub fn steer(receiver: &UdpSocket, shards: usize) -> io::Result<()> {
     use libc::{
         BPF_A, BPF_ABS, BPF_ADD, BPF_ALU, BPF_AND, BPF_B, BPF_JEQ, BPF_JMP, BPF_LD, BPF_RET,
     };
-    let shards = (0..width.get()).map(|_| open_twin(receiver)).collect::<io::Result<_>>()?;
     // The program sees the datagram from its first byte, and returns a socket's place in the order of binding.
     let mut program = [
         step(BPF_LD | BPF_B | BPF_ABS, 0, 0),
@@ -184,14 +190,12 @@ pub fn steer(receiver: &UdpSocket, width: Width) -> io::Result<Vec<UdpSocket>> {
         step(BPF_LD | BPF_B | BPF_ABS, 1, 0),
         step(BPF_JMP | libc::BPF_JGE, Width::MAX.get() as u32, 1),
         step(BPF_RET, 0, 0),
-        step(BPF_ALU | BPF_AND, width.get() as u32 - 1, 0),
+        step(BPF_ALU | BPF_AND, shards as u32 - 1, 0),
         step(BPF_ALU | BPF_ADD, 1, 0),
         step(BPF_RET | BPF_A, 0, 0),
         step(BPF_RET, 0, 0),
     ];
-    attach(receiver, &mut program)?;
-    // The kernel runs the program only if the first socket that it finds has this option.
-    SockRef::from(receiver).set_reuse_port(true).map(|()| shards)
+    attach(receiver, &mut program)
 }
 
 /// An instruction of classic BPF. A comparison that fails skips so many others.

@@ -47,7 +47,11 @@ pub fn claim_arrivals(_: &UdpSocket) -> io::Result<()> {
     Err(io::ErrorKind::Unsupported.into())
 }
 
-pub fn steer(_: &UdpSocket, _: kestrel_protocol::Width) -> io::Result<Vec<UdpSocket>> {
+pub fn steer(_: &UdpSocket, _: usize) -> io::Result<()> {
+    Err(io::ErrorKind::Unsupported.into())
+}
+
+pub fn open_for_shards(_: &UdpSocket, _: kestrel_protocol::Width) -> io::Result<Vec<UdpSocket>> {
     Err(io::ErrorKind::Unsupported.into())
 }
 

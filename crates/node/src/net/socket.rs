@@ -109,7 +109,7 @@ impl Socket {
         size_buffers(&socket, buffer_bytes);
         socket.bind(&address.into())?;
         let udp = UdpSocket::from(socket);
-        let steered = (width > Width::ONE).then(|| os::steer(&udp, width));
+        let steered = (width > Width::ONE).then(|| os::open_for_shards(&udp, width));
         let shards = steered.into_iter().flat_map(|it| {
             it.inspect_err(|error| tracing::warn!(%error, "{UNSTEERED}")).unwrap_or_default()
         });
@@ -145,6 +145,15 @@ impl Socket {
             sources: Default::default(),
             udp,
         })
+    }
+
+    /// From now on the shards' own sockets get their datagrams, if there are such sockets.
+    pub(crate) fn begin_steering(&self) {
+        if !self.shards.is_empty()
+            && let Err(error) = os::steer(&self.udp, self.shards.len())
+        {
+            tracing::warn!(%error, "{UNSTEERED}");
+        }
     }
 
     /// The socket that gets the datagrams of this shard, if there are several and the kernel steers.
@@ -312,6 +321,9 @@ mod tests {
             let width = Width::new(4).unwrap();
             let socket = Socket::bind_for_shards((ip, 0).into(), 1 << 16, true, width).unwrap();
             let to = SocketAddr::from(([127, 0, 0, 1], socket.address().port()));
+            peer.send_to(&[WIRE_VERSION, 1], to).unwrap();
+            assert_eq!(next_at(&socket).1, [WIRE_VERSION, 1]);
+            socket.begin_steering();
             let classes = (0..16).map(|it| (vec![WIRE_VERSION, it], Some(usize::from(it % 4))));
             let others =
                 [&[WIRE_VERSION, 0x20][..], &[WIRE_VERSION, 16], &[0x47, 1], &[WIRE_VERSION]];

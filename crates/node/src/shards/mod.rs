@@ -1,10 +1,10 @@
 //! The threads of a node that has several shards, and the packet thread's end of them.
 //!
 //! Each has a socket on the node's port, to which the kernel steers its classes. It reads, checks, relays, sends and rebuilds,
-//! and tells the packet thread of sets. A node with one shard has none of this.
+//! and tells the packet thread of sets. A node with one shard has none of this, until it [outgrows](demand) that.
 
+mod demand;
 mod thread;
-mod width;
 
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -14,9 +14,10 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use crossbeam_channel::Sender;
 use kestrel_protocol::{Counter, Delivery, Time, Width};
 
+use self::demand::Demand;
+pub use self::demand::usual_width;
 pub(crate) use self::thread::Setting;
 use self::thread::ShardThread;
-pub use self::width::usual_width;
 use crate::client::command::Command;
 use crate::joiner::Joiner;
 use crate::layers::Layers;
@@ -60,43 +61,78 @@ impl End {
     }
 }
 
+/// What a node that still has one shard needs in order to take more.
+pub(crate) struct Plan {
+    pub(crate) width: Width,
+    /// What the threads send like; `None` if they send through the packet thread.
+    pub(crate) outbox: Option<Outbox>,
+    pub(crate) setting: Setting,
+}
+
 /// Dropping this waits for the threads, so that the port is free afterwards.
 #[derive(Default)]
 pub(crate) struct Shards {
+    plan: Option<Plan>,
+    demand: Demand,
+    is_outgrown: bool,
     ends: Vec<End>,
-    _threads: Joiner,
+    threads: Joiner,
 }
 
 impl Shards {
-    /// Gives the sets of `layers` to `width` threads, unless that is one. They send like `outbox`, or else through the packet thread.
-    pub(crate) fn start(
-        layers: &mut Layers,
-        width: Width,
-        outbox: Option<&Outbox>,
-        setting: &Setting,
-    ) -> io::Result<Self> {
+    pub(crate) fn new(plan: Plan) -> Self {
         let mut shards = Self::default();
-        if width == Width::ONE {
-            return Ok(shards);
+        shards.plan = Some(plan).filter(|it| it.width > Width::ONE);
+        shards
+    }
+
+    /// Whether the node is about to take several shards, and so should hand out no more jobs.
+    pub(crate) fn is_outgrown(&self) -> bool {
+        self.is_outgrown && self.plan.is_some()
+    }
+
+    /// Takes several shards once the load calls for them. If the system refuses a thread, the node goes on with one.
+    pub(crate) fn follow_demand(&mut self, now: Time, protocol: &mut Layers) {
+        if self.plan.is_none() {
+            return;
         }
-        for (nth, shard) in layers.split(width, outbox.is_some()).into_iter().enumerate() {
-            let (posts, taken) = crossbeam_channel::unbounded();
-            let (handed_datagrams, packets, bytes) = Default::default();
-            let (waker, unread_since) = (Waker::new()?, Time::NEVER.0.into());
-            let board = Arc::new(Board { waker, handed_datagrams, packets, bytes, unread_since });
-            let outbox = outbox.map(Outbox::sibling);
-            let thread = ShardThread::new((nth, shard), (taken, board.clone()), outbox, setting);
-            let mailer = setting.mailer.clone();
+        self.is_outgrown |= self.demand.is_too_high(now, protocol.counters());
+        if self.is_outgrown && protocol.broadcast().may_split() {
+            match self.start(protocol) {
+                Ok(()) => tracing::info!(shards = self.count(), "blocks have outgrown one shard"),
+                Err(error) => tracing::warn!(%error, "cannot start threads for several shards"),
+            }
+        }
+    }
+
+    /// Carries the plan out. The sets are given away only once every thread is there.
+    pub(crate) fn start(&mut self, protocol: &mut Layers) -> io::Result<()> {
+        let Some(Plan { width, outbox, setting }) = self.plan.take() else { return Ok(()) };
+        let (mut threads, mut waiting) = (Joiner::default(), Vec::new());
+        for _ in 0..width.get() {
+            let ((give, given), mailer) = (crossbeam_channel::bounded(1), setting.mailer.clone());
             let guarded = move || {
-                if catch_unwind(AssertUnwindSafe(|| thread.run())).is_err() {
+                if catch_unwind(AssertUnwindSafe(|| given.recv().map(ShardThread::run))).is_err() {
                     mailer.send_now(Command::Stop);
                 }
             };
             let builder = std::thread::Builder::new().name("kestrel-shard".into());
-            shards._threads.0.push(builder.spawn(guarded)?);
-            shards.ends.push(End { posts, board });
+            waiting.push((give, Waker::new()?));
+            threads.0.push(builder.spawn(guarded)?);
         }
-        Ok(shards)
+        let shards = protocol.split(width, outbox.is_some()).into_iter().enumerate();
+        for (shard, (give, waker)) in shards.zip(waiting) {
+            let (posts, taken) = crossbeam_channel::unbounded();
+            let (handed_datagrams, packets, bytes) = Default::default();
+            let unread_since = Time::NEVER.0.into();
+            let board = Arc::new(Board { waker, handed_datagrams, packets, bytes, unread_since });
+            let outbox = outbox.as_ref().map(Outbox::sibling);
+            _ = give.send(ShardThread::new(shard, (taken, board.clone()), outbox, &setting));
+            self.ends.push(End { posts, board });
+        }
+        self.threads = threads;
+        setting.socket.begin_steering();
+        Ok(())
     }
 
     /// How many shards the node has.
@@ -126,7 +162,13 @@ impl Shards {
     }
 
     /// Has the threads read and send by another socket. They read the former for as long as it is open.
-    pub(crate) fn move_to(&self, socket: &Arc<Socket>) {
+    pub(crate) fn move_to(&mut self, socket: &Arc<Socket>) {
+        if let Some(Plan { outbox, setting, .. }) = &mut self.plan {
+            outbox.iter_mut().for_each(|it| it.move_to(socket.clone()));
+            setting.socket = socket.clone();
+        } else if !self.ends.is_empty() {
+            socket.begin_steering();
+        }
         self.ends.iter().for_each(|end| end.post(Post::Socket(socket.clone()), true));
     }
 

@@ -2,9 +2,10 @@
 
 use std::net::UdpSocket;
 
+use kestrel_node::net::usual_width;
 use kestrel_node::protocol::{Authenticator, Body, Class, Counter, Route, ValidatorIndex, Width};
 use kestrel_node::shred::{CodedSet, Shredder};
-use kestrel_node::{Cluster, Error, Event, Hook, Node, Slot};
+use kestrel_node::{Cluster, Error, Event, Hook, Node, Slot, Time};
 
 use crate::rig::{Rig, contents, free_address, pause, publish, read, run, told};
 
@@ -70,6 +71,22 @@ fn nodes_of_any_widths_relay_to_each_other_with_or_without_a_hook() {
                 stats.network.bytes_received > 6_000_000 && stats.network.bytes_sent > 1_000_000
             );
         }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_node_has_one_shard_until_blocks_outgrow_it() {
+    let mut rig = Rig::new(2);
+    (rig.file.slot_ms, rig.file.max_block_bytes) = (50, 32 << 20);
+    rig.file.validators.iter_mut().for_each(|it| it.link_mbit = 10_000);
+    let nodes = rig.start_all();
+    let cores = std::thread::available_parallelism().unwrap().get();
+    let most = usual_width(&rig.config(1).cluster, &rig.keys[1].public(), Time(0), cores).get();
+    assert!(most > 1 || cores == 1);
+    run(async {
+        pass_a_block(&nodes[0], &nodes[1..], 1).await?;
+        assert_eq!(nodes[1].stats().await?.shards, 1);
         Ok(())
     });
 }

@@ -81,6 +81,7 @@ impl KnownMaps {
 }
 
 /// One thread's way to the trees. It holds at most [`RelayMapId::COUNT`] for each live slot.
+#[derive(Clone)]
 pub struct Waves {
     pub known: KnownMaps,
     fixed: FixedTrees,

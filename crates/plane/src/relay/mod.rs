@@ -40,7 +40,7 @@ use crate::view::View;
 const SHREDS_BETWEEN_COMPARISONS: usize = 256;
 
 /// Some indices of each set of a slot, by set number. The coding rule bounds those numbers.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Indices(Vec<ShredBitmap>);
 
 impl Indices {
@@ -68,7 +68,7 @@ struct WaveRelay {
 
 /// The shreds that have been queued under the first lap's name, by the wave down whose trees they go. That is the lap
 /// itself, or the first wave for those that were rebuilt from later waves (R3).
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct AsFirstLap(BTreeMap<RelayMapId, (Arc<WaveTrees>, Indices)>);
 
 impl AsFirstLap {
@@ -118,6 +118,13 @@ impl Account {
 }
 
 impl SlotRelay {
+    fn without_queues(&self) -> Self {
+        let copy =
+            |wave: &WaveRelay| WaveRelay { relayed: wave.relayed.clone(), ..WaveRelay::default() };
+        let waves = self.waves.iter().map(|(&id, wave)| (id, copy(wave))).collect();
+        Self { waves, as_first_lap: self.as_first_lap.clone() }
+    }
+
     fn has_relayed(&self, id: RelayMapId, number: u16, index: u8) -> bool {
         self.waves.get(&id).is_some_and(|wave| wave.relayed.contains(number, index))
     }
@@ -211,7 +218,10 @@ impl TreeRouter {
 impl Router for TreeRouter {
     fn sibling(&self, view: &View, width: Width) -> Box<dyn Router> {
         let between_comparisons = SHREDS_BETWEEN_COMPARISONS / width.get();
-        Box::new(Self { budgets: self.budgets.clone(), between_comparisons, ..Self::new(view) })
+        let slots =
+            self.slots.iter().map(|(&slot, state)| (slot, state.without_queues())).collect();
+        let (budgets, maps) = (self.budgets.clone(), self.maps.clone());
+        Box::new(Self { budgets, between_comparisons, slots, maps, ..Self::new(view) })
     }
 
     fn follow(&mut self, view: &View) {

@@ -65,17 +65,22 @@ impl Shard {
         Self::with(Portion::All, router::for_cluster(cluster, &view), view)
     }
 
-    /// Gives all future sets to `width` new shards. They share this one's budgets, which are those of the whole node.
-    pub fn split(&mut self, width: Width) -> Vec<Self> {
+    /// Gives all sets to `width` new shards, which share this one's budgets. No job may be out.
+    ///
+    /// This one still sends what it has queued. Its next turn hands over the packets that were parked.
+    pub fn split(&mut self, cluster: &Cluster, width: Width) -> Vec<Self> {
         self.portion = Portion::None;
-        let nth = |nth| {
-            Self::with(
-                Portion::Nth(nth, width),
-                self.router.sibling(&self.view, width),
-                self.view.clone(),
-            )
+        self.again.extend(self.parked.release_all());
+        let nth = |(nth, sets)| {
+            let (portion, router) =
+                (Portion::Nth(nth, width), self.router.sibling(&self.view, width));
+            Self {
+                sets,
+                vets_until: self.vets_until,
+                ..Self::with(portion, router, self.view.clone())
+            }
         };
-        (0..width.get()).map(nth).collect()
+        self.sets.split(cluster, width).into_iter().enumerate().map(nth).collect()
     }
 
     fn with(portion: Portion, router: Box<dyn Router>, view: View) -> Self {

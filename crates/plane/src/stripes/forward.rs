@@ -135,10 +135,16 @@ pub(super) struct Forwarder {
 }
 
 impl Forwarder {
-    /// Another that shares this one's budgets.
+    /// Another that shares this one's budgets, and knows what it has sent.
     pub(super) fn sibling(&self) -> Self {
         let (as_carrier, as_head) = (self.as_carrier.clone(), self.as_head.clone());
-        Self { as_carrier, as_head, gate: self.gate.sibling(), ..Self::default() }
+        Self {
+            sent: self.sent.clone(),
+            as_carrier,
+            as_head,
+            gate: self.gate.sibling(),
+            ..Self::default()
+        }
     }
 
     pub(super) fn wake_at(&self) -> Time {

@@ -109,7 +109,9 @@ impl Node {
             data_dir = "data"
             api.listen = ["unix:api"]
         };
-        settings.insert("shards".into(), (stage.width.get() as i64).into());
+        if stage.is_width_fixed {
+            settings.insert("shards".into(), (stage.width.get() as i64).into());
+        }
         if slots * stage.load.slot_bytes() > KEPT_BYTES {
             // The scrub would take the freed blocks for damage, and fetch them again.
             settings.insert("scrub_bytes_per_second".into(), 0.into());
