@@ -14,25 +14,32 @@ use crate::net::socket::Socket;
 pub(crate) enum WakeFor<'a> {
     UrgentMail,
     Mail,
-    /// Any mail, or a datagram at this socket.
+    /// Any mail, a [knock](Waker::knock), or a datagram at this socket.
     Anything(&'a Socket),
 }
 
 /// The states of the thread, by how little it takes to wake it.
 const AWAKE: u8 = 0;
 const RESTING: u8 = 1;
-const ASLEEP: u8 = 2;
+const DOZING: u8 = 2;
+const ASLEEP: u8 = 3;
 
 pub(crate) struct Waker {
     state: AtomicU8,
     /// Whether mail that cannot wait has been posted since the thread last took its mail.
     has_urgent: AtomicBool,
+    has_knocked: AtomicBool,
     pipe: (PipeReader, PipeWriter),
 }
 
 impl Waker {
     pub(crate) fn new() -> io::Result<Self> {
-        Ok(Self { state: AWAKE.into(), has_urgent: false.into(), pipe: io::pipe()? })
+        Ok(Self {
+            state: AWAKE.into(),
+            has_urgent: false.into(),
+            has_knocked: false.into(),
+            pipe: io::pipe()?,
+        })
     }
 
     /// Says that mail has been posted which cannot wait.
@@ -43,6 +50,12 @@ impl Waker {
 
     /// Says that mail has been posted which can wait for the end of a rest.
     pub(crate) fn wake_unless_resting(&self) {
+        self.wake_from(DOZING);
+    }
+
+    /// Wakes the thread only if a datagram would.
+    pub(crate) fn knock(&self) {
+        self.has_knocked.store(true, SeqCst);
         self.wake_from(ASLEEP);
     }
 
@@ -56,6 +69,7 @@ impl Waker {
     /// The thread calls this before it takes its mail.
     pub(crate) fn begin_turn(&self) {
         self.has_urgent.store(false, SeqCst);
+        self.has_knocked.store(false, SeqCst);
     }
 
     pub(crate) fn has_urgent(&self) -> bool {
@@ -65,12 +79,18 @@ impl Waker {
     /// Sleeps until `timeout` has passed, at the longest, unless there is such mail already.
     pub(crate) fn wait(&self, wake_for: WakeFor, timeout: Duration, has_mail: impl Fn() -> bool) {
         let Self { state, pipe: (pipe, _), .. } = self;
-        state.store(if matches!(wake_for, WakeFor::UrgentMail) { RESTING } else { ASLEEP }, SeqCst);
+        let depth = match wake_for {
+            WakeFor::UrgentMail => RESTING,
+            WakeFor::Mail => DOZING,
+            WakeFor::Anything(_) => ASLEEP,
+        };
+        state.store(depth, SeqCst);
+        let has_knocked = depth == ASLEEP && self.has_knocked.load(SeqCst);
         let mut sources = ArrayVec::<_, 2>::from_iter([PollFd::new(pipe, PollFlags::IN)]);
         if let WakeFor::Anything(socket) = wake_for {
             sources.push(PollFd::new(socket, PollFlags::IN));
         }
-        if !has_mail() && !timeout.is_zero() {
+        if !has_knocked && !has_mail() && !timeout.is_zero() {
             // `poll` can fail only by being interrupted, and waking early is harmless.
             let _ = poll(&mut sources, timeout.try_into().ok().as_ref());
         }

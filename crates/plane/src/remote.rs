@@ -90,12 +90,6 @@ pub struct Reports {
 }
 
 impl Reports {
-    /// Whether the core should be woken for them. Otherwise it is enough that it hears them before its next timer.
-    pub fn is_urgent(&self) -> bool {
-        self.tally.as_ref().is_some_and(|it| it.errands() > 0)
-            || self.reports.iter().any(|it| !matches!(it, Report::Progress(_)))
-    }
-
     /// Gives `link` its part, and returns the core's.
     pub fn open(self, link: &mut Link) -> Vec<Report> {
         self.tally.into_iter().for_each(|it| it.add_to(link));

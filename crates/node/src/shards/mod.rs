@@ -11,8 +11,8 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
-use crossbeam_channel::Sender;
-use kestrel_protocol::{Counter, Delivery, Time, Width};
+use crossbeam_channel::{Receiver, Sender};
+use kestrel_protocol::{Counter, Delivery, Reports, Time, Width};
 
 use self::demand::Demand;
 pub use self::demand::usual_width;
@@ -48,6 +48,8 @@ struct Board {
 
 struct End {
     posts: Sender<Post>,
+    /// The shard itself bounds these.
+    reports: Receiver<Reports>,
     board: Arc<Board>,
 }
 
@@ -123,12 +125,18 @@ impl Shards {
         let shards = protocol.split(width, outbox.is_some()).into_iter().enumerate();
         for (shard, (give, waker)) in shards.zip(waiting) {
             let (posts, taken) = crossbeam_channel::unbounded();
+            let (report, reports) = crossbeam_channel::unbounded();
             let (handed_datagrams, packets, bytes) = Default::default();
             let unread_since = Time::NEVER.0.into();
             let board = Arc::new(Board { waker, handed_datagrams, packets, bytes, unread_since });
             let outbox = outbox.as_ref().map(Outbox::sibling);
-            _ = give.send(ShardThread::new(shard, (taken, board.clone()), outbox, &setting));
-            self.ends.push(End { posts, board });
+            _ = give.send(ShardThread::new(
+                shard,
+                (taken, report, board.clone()),
+                outbox,
+                &setting,
+            ));
+            self.ends.push(End { posts, reports, board });
         }
         self.threads = threads;
         setting.socket.begin_steering();
@@ -138,6 +146,13 @@ impl Shards {
     /// How many shards the node has.
     pub(crate) fn count(&self) -> usize {
         self.ends.len().max(1)
+    }
+
+    /// Gives `protocol` what the shards have reported. Like datagrams, reports wait for a busy node's next beat.
+    pub(crate) fn hear(&self, now: Time, protocol: &mut Layers) {
+        for End { reports, .. } in &self.ends {
+            reports.try_iter().take(reports.len()).for_each(|it| protocol.hear(now, it));
+        }
     }
 
     /// Passes on all that `protocol` has for the shards. Call this at the end of each turn.

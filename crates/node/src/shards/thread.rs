@@ -5,12 +5,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use crossbeam_channel::Receiver;
-use kestrel_protocol::{Beat, Delivery, Remote, Time, beat};
+use crossbeam_channel::{Receiver, Sender};
+use kestrel_protocol::{Beat, Delivery, Remote, Reports, Time, beat};
 use kestrel_shred::Slot;
 
 use super::{Board, Post};
-use crate::client::mailbox::{Mail, Mailer};
+use crate::client::mailbox::Mailer;
 use crate::clock::Monotonic;
 use crate::net::outbox::Outbox;
 use crate::net::socket::{Inbox, Socket};
@@ -43,6 +43,7 @@ pub(super) struct ShardThread {
     nth: usize,
     shard: Remote,
     posts: Receiver<Post>,
+    reports: Sender<Reports>,
     board: Arc<Board>,
     setting: Setting,
     /// Its socket on the port that the node has just left.
@@ -59,13 +60,25 @@ pub(super) struct ShardThread {
 impl ShardThread {
     pub(super) fn new(
         (nth, shard): (usize, Remote),
-        (posts, board): (Receiver<Post>, Arc<Board>),
+        (posts, reports, board): (Receiver<Post>, Sender<Reports>, Arc<Board>),
         outbox: Option<Outbox>,
         setting: &Setting,
     ) -> Self {
         let (former, addressed_by, beat) = Default::default();
         let (emptied_at, setting) = (setting.clock.now(), setting.clone());
-        Self { nth, shard, posts, board, setting, former, outbox, addressed_by, beat, emptied_at }
+        Self {
+            nth,
+            shard,
+            posts,
+            reports,
+            board,
+            setting,
+            former,
+            outbox,
+            addressed_by,
+            beat,
+            emptied_at,
+        }
     }
 
     pub(super) fn run(mut self) {
@@ -144,10 +157,10 @@ impl ShardThread {
     }
 
     fn finish_turn(&mut self) {
-        match self.shard.tick(self.setting.clock.now()) {
-            Some(it) if it.is_urgent() => self.setting.mailer.post(Mail::Shard(it)),
-            Some(it) => self.setting.mailer.post_quietly(Mail::Shard(it)),
-            None => {}
+        if let Some(reports) = self.shard.tick(self.setting.clock.now()) {
+            // The packet thread is gone only if the node is stopping.
+            _ = self.reports.send(reports);
+            self.setting.mailer.knock();
         }
         let Some(outbox) = &mut self.outbox else { return };
         let (cluster, now) = self.shard.addressed_by();
