@@ -61,7 +61,10 @@ pub fn usual_width(cluster: &Cluster, key: &PublicKey, now: Time, cores: usize) 
 }
 
 fn width_for(taken: f64, relayed: f64, cores: usize) -> Width {
-    let needed = (shards_for(taken, relayed).ceil() as usize).min(cores).next_power_of_two();
+    let least = shards_for(taken, relayed);
+    // A batch of sets is all in one shard, so several are never evenly busy.
+    let needed = if least > 1.0 { (2.0 * least).ceil() as usize } else { 1 };
+    let needed = needed.min(cores).next_power_of_two();
     let most = 1 << cores.clamp(1, Width::MAX.get()).ilog2();
     Width::new(needed.min(most)).expect("it is a power of two within the limit")
 }
@@ -76,10 +79,10 @@ mod tests {
             |mb: f64, copies: f64, cores| width_for(mb * 1e6, mb * 1e6 * copies, cores).get();
         assert_eq!(
             [20.0, 80.0, 250.0, 600.0, 1100.0].map(|it| width(it, 1.0, 32)),
-            [1, 1, 2, 4, 8]
+            [1, 1, 4, 8, 16]
         );
         assert_eq!([1, 2, 3, 7, 64].map(|cores| width(9000.0, 1.0, cores)), [1, 2, 2, 4, 16]);
-        assert_eq!(width(20.0, 45.0, 8), 2);
+        assert_eq!(width(20.0, 45.0, 8), 4);
     }
 
     /// After how many ms one shard is not enough for blocks of so many MB, which come at once and are relayed twice.

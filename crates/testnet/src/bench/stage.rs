@@ -21,10 +21,6 @@ use super::script::Stripes;
 /// How long the node has to start before the first slot begins.
 const LEAD_IN: Duration = Duration::from_millis(1500);
 
-/// A trial has its full rate from the first block on. Above this many MB/s the node is therefore started with the shards that
-/// a running one would have taken.
-const FASTEST_COLD_START: f64 = 200.0;
-
 /// Reads the wall clock, which the node and the kernel's packet timestamps also use.
 pub(super) fn now() -> Time {
     Time(0) + UNIX_EPOCH.elapsed().unwrap_or_default()
@@ -80,9 +76,7 @@ pub(super) struct Stage<'a> {
     pub node: ValidatorIndex,
     pub load: Load,
     pub gro: bool,
-    /// How many shards the node has, or will take once it needs them.
     pub width: Width,
-    pub is_width_fixed: bool,
     pub address: SocketAddr,
     pub file: ValidatorFile,
     pub cluster: Cluster,
@@ -116,14 +110,12 @@ impl<'a> Stage<'a> {
         let stripes = cluster.uses_stripes().then(|| Stripes::new(cast, &cluster, node));
         let usual = || usual_width(&cluster, cluster.key(node), now(), cores);
         let width = shards.unwrap_or_else(usual);
-        let is_width_fixed = shards.is_some() || load.mb_per_second() > FASTEST_COLD_START;
         Ok(Self {
             cast,
             node,
             load,
             gro,
             width,
-            is_width_fixed,
             address,
             file,
             cluster,

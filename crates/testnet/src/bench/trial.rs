@@ -52,7 +52,7 @@ pub(super) enum Kind {
 pub struct Trial {
     /// The blocks' megabytes a second.
     pub mb_s: f64,
-    /// How many shards the node had, or could take.
+    /// How many shards the node had.
     pub shards: usize,
     /// The length of each block.
     pub block_bytes: usize,
