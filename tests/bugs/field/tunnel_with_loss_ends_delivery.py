@@ -3,7 +3,17 @@
 The control has the same loss and an MTU of 1,500. Right: that validator gets 99% of the blocks on time.
 """
 
-from hostlab import CONTROL, Node, are_on_time, finish, launch, option, sh, stream, write_validators
+from hostlab import (
+    CONTROL,
+    Node,
+    are_on_time,
+    finish,
+    launch,
+    option,
+    sh,
+    stream,
+    write_validators,
+)
 
 nodes = [Node(n) for n in range(5)]
 narrow = nodes[-1]
