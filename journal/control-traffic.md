@@ -49,8 +49,11 @@ A transport still shows each recent slot again every 3 s by its headers. That is
 
 The rota went from 50 to 17 a second, and a wish stands for 40 s in place of 15. A small set is often rebuilt before its stripes have all come, which made healthy feeders seem silent. One that is still heard is now left alone.
 
-**A fixed low rate was wrong for large blocks.** In `sixteen-lanes` among 300, on two seeds, pairs that needed a later wave rose from 2,000 and 876 to 2,453 and 1,129, and one p99 from 232 to 295 ms.
-The rota is also what finds dead heads and dead spare feeders. So each 128 data shreds now pay for a round at the old rate. It also stays fast until the loss rests on 200 probes, since a leader adds a margin for the estimate's error.
+**A wrong guess.** In `sixteen-lanes` among 300, on two seeds, the levers together took the p99 from 232 and 219 ms to 295 and 219. The pairs that needed a later wave went from 2,000 and 876 to 2,453 and 1,129.
+I blamed the rota, which also finds dead heads, and `71df9c57` kept the old rate while blocks were large. On a later tree, which has spare seats, that gave 250 and 215 ms against 236 and 216 without it,
+and 2,543 and 946 pairs against 2,324 and 994. It cost 100 packets a second, so it went again. The first seed's rise may be chance, and is not explained.
+
+The rota stays fast until the loss rests on 200 probes, since a leader adds a margin for the estimate's error.
 
 The price of the longer wish is that a feeder serves a restarted leaf's old wish for up to 40 s.
 

@@ -205,7 +205,6 @@ impl Stripes {
         let owed = header.shape.indices().take(header.shape.data()).map(stripe).collect();
         let heard = header.shape.indices().filter(|&it| arrived.contains(it)).map(stripe).collect();
         part.feeders.note_set(owed, heard);
-        self.watch.note_set(header.shape.data());
     }
 
     /// Whether the leader of `slot` has asked this node for an echo.

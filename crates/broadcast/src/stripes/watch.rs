@@ -1,7 +1,6 @@
-//! Whom this node probes next. The rate is the same whatever the cluster's size, its blocks a second or who leads.
+//! Whom this node probes next. The rate is the same whatever the cluster's size, its blocks or who leads.
 //!
-//! One member of a *rota* is probed in every third round, or in each while so many shreds come that probes cost
-//! nothing beside them. A probe that cannot wait for its turn goes ahead of it, up to a
+//! One member of a *rota* is probed in every third round. A probe that cannot wait for its turn goes ahead of it, up to a
 //! fixed ceiling: a changed wish, a repeat of one that got no answer, or a first look at a member.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -16,9 +15,6 @@ use kestrel_link::time::{Time, ms};
 pub(super) const ROUND: Duration = ms(20);
 /// The time between two probes of the rota. Among 2,000 members it then goes round in about 13 s.
 pub(super) const ROTA_SPACING: Duration = ms(60);
-/// A probe is worth sending for every so many data shreds that come, and up to this many probes can be saved up.
-const SHREDS_FOR_A_PROBE: usize = 128;
-const MOST_SAVED: usize = 25;
 /// The most probes out of turn in one round. A node that has started needs about 1,400 among 2,000 members.
 const MOST_OUT_OF_TURN: usize = 16;
 /// A member that answers is probed at most this often, unless it must be told a wish.
@@ -35,8 +31,6 @@ pub(super) struct Watch {
     rota: Vec<ValidatorIndex>,
     /// When its next member is due.
     pub(super) rota_at: Time,
-    /// The data shreds that have come, and have not paid for a round yet.
-    shreds: usize,
     /// No member is in it twice.
     out_of_turn: VecDeque<ValidatorIndex>,
     /// When each unanswered probe is to be repeated.
@@ -44,16 +38,6 @@ pub(super) struct Watch {
 }
 
 impl Watch {
-    /// Notes a set of so many `data` shreds.
-    pub(super) fn note_set(&mut self, data: usize) {
-        self.shreds = (self.shreds + data).min(MOST_SAVED * SHREDS_FOR_A_PROBE);
-    }
-
-    /// Returns whether enough shreds have come for this round to spare no probe.
-    pub(super) fn pay_for_round(&mut self) -> bool {
-        self.shreds.checked_sub(SHREDS_FOR_A_PROBE).map(|left| self.shreds = left).is_some()
-    }
-
     /// Has `peer` probed out of turn, after those that wait already.
     pub(super) fn look_at(&mut self, peer: ValidatorIndex) {
         if !self.out_of_turn.contains(&peer) {

@@ -78,18 +78,16 @@ fn the_timers_of_a_nearly_idle_node_wake_it_little_more_than_once_in_a_pulse() {
 }
 
 #[test]
-fn a_node_sends_under_twenty_wishes_a_second_unless_its_blocks_are_large() {
+fn a_node_that_has_settled_on_its_feeders_sends_under_twenty_wishes_a_second() {
     let mut file = file([1; 24]);
     (file.protocol.fanout, file.protocol.stripes) = (8, Some(true));
     let mut net = Net::new(file);
     net.chain(0..15, 2000);
-    for (slots, len, expected) in [(15..20, 2000, 10..20), (20..25, 2_000_000, 25..51)] {
-        net.record();
-        net.chain(slots, len);
-        let is_wish = |it: &&Sent| matches!(message(&it.body), Some(Message::Wish(..)));
-        let wishes = net.recorded().iter().filter(is_wish).count();
-        assert!(expected.contains(&(wishes / 24 / 2)), "{wishes} from 24 nodes in 2 s");
-    }
+    net.record();
+    net.chain(15..20, 2000);
+    let is_wish = |it: &&Sent| matches!(message(&it.body), Some(Message::Wish(..)));
+    let wishes = net.recorded().iter().filter(is_wish).count();
+    assert!((10..20).contains(&(wishes / 24 / 2)), "{wishes} from 24 nodes in 2 s");
 }
 
 /// Four nodes that hear only what is injected, and two versions of slot 0, each of two sets.
