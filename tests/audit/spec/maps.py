@@ -80,7 +80,7 @@ class Part:
         if len(rest) < 64 + _FIELDS.size:
             raise Malformed("a part of a map is cut short")
         map_id, number, count, *shape = _FIELDS.unpack_from(rest, 64)
-        if not FIRST_WAVE <= map_id <= LATER_WAVES[-1] or number >= count or shape[2] > 3:
+        if not FIRST_WAVE <= map_id <= LATER_WAVES[-1] or number >= count or shape[2] > 7:
             raise Malformed("a part of a map has a field out of range")
         return cls(slot, map_id, number, count, Shape(*shape), rest[64 + _FIELDS.size :], rest[:64])
 
