@@ -14,8 +14,10 @@ use kestrel_link::wire::packet::Body;
 use kestrel_link::wire::relay_map::RelayMapPart;
 use kestrel_shred::Slot;
 
-/// The most copies that each member is sent.
-const MOST_ROUNDS: usize = 3;
+/// The copies that each member is sent in each round. The kernel sends two at once for the price of one, and the rounds
+/// keep a run of losses from taking all.
+const ROUNDS: [usize; 2] = [1, 2];
+const MOST_COPIES: usize = ROUNDS[0] + ROUNDS[1];
 /// A first wave's map is made this long before its announcement must have left.
 const SLACK: Duration = ms(50);
 const LONGEST_LEAD: Duration = ms(600);
@@ -40,7 +42,7 @@ impl Announcement {
 
     /// How long before `slot` its first wave's map is made. The later that is, the fresher the map.
     pub(in crate::leader) fn lead_time(env: &Env, slot: Slot) -> Duration {
-        (SLACK + env.link_rate.time_for(MOST_ROUNDS * Self::expected_bytes(env, slot)))
+        (SLACK + env.link_rate.time_for(MOST_COPIES * Self::expected_bytes(env, slot)))
             .min(LONGEST_LEAD)
     }
 
@@ -53,13 +55,15 @@ impl Announcement {
 
     /// Sends as much as the link allows. Returns when to go on, unless it has all been sent.
     pub(in crate::leader) fn send(&mut self, env: &Env, out: &mut Outputs) -> Option<Time> {
-        let rounds = if env.now <= self.repeat_until { MOST_ROUNDS } else { 1 };
+        let rounds = if env.now <= self.repeat_until { ROUNDS.len() } else { 1 };
         while self.told < rounds * self.audience.len() {
             if let Some(go_on) = out.link_busy_until(env, Priority::OwnBlock) {
                 return Some(go_on);
             }
             let validator = self.audience[self.told % self.audience.len()];
-            self.parts.iter().for_each(|part| out.send(env, validator, part.clone()));
+            let copies = ROUNDS[self.told / self.audience.len()];
+            let parts = self.parts.iter().flat_map(|part| std::iter::repeat_n(part, copies));
+            parts.for_each(|part| out.send(env, validator, part.clone()));
             self.told += 1;
         }
         None
