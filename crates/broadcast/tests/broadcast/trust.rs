@@ -146,6 +146,8 @@ fn a_few_shreds_under_another_relay_map_do_not_divert_the_rebuilt_ones() {
         let late = owed_and_unowed(&scene).1;
         late.iter().rev().take(28).for_each(|&index| scene.send_whole(0, index));
         assert!(scene.count(Counter::RelayedRebuiltShreds) > 0, "{other:?}");
+        // What is queued leaves at the end of the turn.
+        scene.net.run(0);
         let sent = scene.net.recorded().into_iter().filter(|sent| sent.from == VICTIM.get());
         let hops = sent.filter_map(|sent| {
             let (route, place) = shred_in(&sent.body)?;
