@@ -1,0 +1,118 @@
+# One control law for overload
+
+**The law is built on the branch `law`, and is not merged.** The released code still has the detectors of [three](overload.md) [earlier](congestion.md) [designs](turns.md). This page has the design, each option that was tried, and what is left.
+Every figure is from the simulator, on one seed unless it says otherwise, so single cells move a good deal. Nothing has run on real processes. [The cases](overload-cases.md) define the figures, and have those of the old code.
+
+## The problem
+
+Offered too much, the network signed blocks that it could not carry. The old detectors inferred a limit from round trips, which cannot tell a queue from a route, or see a policer. They met the aim for signed bytes in 27 of the grid's 48 runs.
+
+## The design
+
+**A node's grant** (`link/src/law`). Numbers and times show loss and queueing on the way in, and receipts show them on the way out. Every 100 ms a node is *full* (cut the grant to what was handled), *strained* (hold it) or *clear* (let it grow along a cubic).
+
+**A lane's share** (`leader/shares.rs`, `admission.rs`). The median grant by stake gives the capacity. Every node keeps the same account of what each lane has signed. A block within its lane's share is taken, and a larger one once the lane owes nothing.
+
+It departs from the first prototype in five ways, each for a case that the prototype had not tried.
+
+| the prototype | now | why |
+| --- | --- | --- |
+| The grant is in bytes of blocks. | It is a rate on the wire. | With one lane the limit is the *leader's* link, which takes 2.7 bytes for one of a block, against 1.9 at a receiver. Duty and repair need the wire's rate too. |
+| Only the way in is measured. | Both are. | A median over senders never sees the one sender that is full. |
+| A ticket from the slot's number admits a large block. | An account of each lane does. | Tickets come 2, 3 or 5 slots apart for a block that needs 4, so in one lane blocks would collide or leave gaps. This was reasoned, and not run. Lanes save up different parts of a block beforehand, which spaces them as tickets did. |
+| A panel of 64 gives the median. | All stake does, and a member that has not been heard counts with the leader's own grant. | Liars can make themselves heard, so a median of those who were would be theirs. The own grant is measured against the median peer, so it is a sample already. No probe is needed among 2,000. |
+| Loss alone makes a node full. | The first time, its sets must be short too. | A network that completes its blocks then has no grant, whatever it loses. The prototype refused 16% at 30% loss, and this nothing. |
+
+A longer route raises the delay in one step, and a queue raises it again and again. So a rise counts for at most 12 ms unless it has gone on for three windows, each a slot long.
+
+## The grid
+
+Seed 11, with the real envelope and receipts, against the old code's capacities, which were not searched again. Each cell has the signed bytes on time from 3 s into the first overload, the same from the start of the second, and the bytes on time against the capacity or a lower load.
+
+| limit | lanes | 0.9 | 1.2 | 2 | 4 |
+| --- | --- | --- | --- | --- | --- |
+| short-queue | 1 | 100%, 100%; 100% | 100%, 97.4%; 120% | 100%, 100%; 132% | 100%, 100%; 120% |
+| short-queue | 16 | 100%, 100%; 100% | 100%, 100%; 120% | 100%, 100%; 146.5% | 100%, 100%; 138% |
+| long-queue | 1 | 100%, 100%; 100% | 100%, 100%; 120% | 82.6%, 100%; 76% | 100%, 100%; 136% |
+| long-queue | 16 | 100%, 100%; 100% | 100%, 100%; 120% | 100%, 100%; 127.5% | 97.8%, 98.7%; 96.8% |
+| clean-link | 1 | 100%, 100%; 100% | 90.6%, 100%; 93.6% | 100%, 69.1%; 128% | 100%, 100%; 128% |
+| clean-link | 16 | 100%, 100%; 100% | 99%, 100%; 111.4% | 100%, 100%; 119% | 99.8%, 99.9%; 110.8% |
+| packets | 1 | 100%, 100%; 100% | 100%, 100%; 120% | 100%, 100%; 160% | 100%, 100%; 160% |
+| packets | 16 | 100%, 100%; 100% | 100%, 100%; 120% | 100%, 100%; 145% | 100%, 100%; 150% |
+| policer | 1 | 100%, 100%; 100% | 100%, 100%; 120% | 100%, 100%; 200% | 100%, 100%; 232% |
+| policer | 16 | 100%, 100%; 99.9% | 100%, 100%; 120% | 100%, 99.4%; 200% | 100%, 99.9%; 283% |
+| processors | 1 | 100%, 100%; 100% | 100%, 100%; 112.8% | 100%, 100%; 116% | 100%, 100%; 88% |
+| processors | 16 | 100%, 100%; 100% | 100%, 100%; 120% | 100%, 100%; 139.5% | 100%, 100%; 143% |
+
+| aim | before | now |
+| --- | --- | --- |
+| 99% of signed bytes on time | 27 runs of 48 | 43 |
+| 90% of the capacity | 31 | 46 |
+| on time within 2 s afterwards | 47 | 48 |
+| control within 1.2 times the calm's | 2, and up to 3.25 | 22, and up to 1.76. Other work on control traffic has a part in that |
+| a vote within 50 ms of its path | not measured | none: 73 to 1,142 ms, and 73 to 203 already at 0.9 of the capacity |
+
+The first 3 s at four times the capacity have 12 to 63% on time.
+
+## Do no harm
+
+| case | old code: refused or cut, on time, p99 against no fault | the law |
+| --- | --- | --- |
+| routes grow by 150 ms, one lane and 16 | 14, 98.4%; 0, 93.8% | 0, 100%; 0, 99.4% |
+| 30% loss | 0, 100% | 0, 100% |
+| three slow nodes, from 3 s after they slow | 1.34; 1.91 | 0.85; 1.18 |
+| a starved node, the same | 1.29; 1.23 | 1.68; 1.18 |
+| a hot lane, the same: the others' p99 | 702 ms | 356 ms |
+| a slow disk | 1.72; 1.00 | 1.07; 0.99 |
+| a hung disk | 1.18; 5 cut, 1.26 | 0.89; 1.05 |
+| a returning node at 80% | 1.42; 1.71 | 1.82; 1.49 |
+| a third that lies and withholds | 86.6%; 79.3% | 99.6%; 90% |
+
+The ratios with one lane rest on 70 blocks, and are mostly noise. A returning node is pushed blindly until its link is full, and finds its limit only after 1.9 s.
+
+## What was tried
+
+The first rows ran with numbers and receipts on a side channel of the simulator, before the envelope existed. The shares are of signed bytes on time, in the first overload and in the second.
+
+| option | result | kept |
+| --- | --- | --- |
+| A cut every 400 ms, each from the last, and a cubic that doubles in 1.7 s | 75 to 100% in eight runs. The loop takes 600 to 800 ms, so the grant swung from 18 to 114 Mbit/s on a link of 60. | no |
+| One cut a second, to what was handled, and a slower cubic | 92 to 100% in the same runs | yes |
+| A cut may go down to 0.6 of what was handled, and be lowered again within the second | `long-queue/16/4` carried 63% of its capacity, and 106% with 0.9 | no |
+| A fall of the delay counts in full, and a rise only in part | Noise wore a standing queue of 100 ms down to under 20. | no |
+| The paths' loss follows what is seen under a grant | Behind a policer it crept from 15 to 19%, and `policer/16/4` had 96.9%, against 99.9. | no |
+| Extra shreds at a block's end under a grant, and cuts by the latest rate and not the highest of 500 ms | `long-queue/1/2` carried 72%, against 148%. They were not measured apart. | no |
+| A block waits for room until its slot ends | The next leader had not seen it 120 ms later, and the two collided. | no |
+| Laps wait for a spare link | The first 3 s of `policer/1/4` had 41%, against 60. Only the leader can mend what everyone lacks. | no |
+| No recovery at all while a node has a queue | No gain in eight runs. | only for a starved processor |
+| Pushes take up to half of a grant | A third that lies left 96 and 65% on time, against 99.6 and 91 with 0.15. | no |
+| Heads hold leaders to the grant | With a greedy third in four hot lanes, the others' p99 was 391 and 397 ms, against 406 and 505. All was on time either way, since a greedy leader's own link drops most of its block. | yes |
+| The grant grows on any traffic after an overload | Repair raised it to 83 Mbit/s, and the second overload had 88.7%. | no |
+| Loss across a silence counts | A node that had been cut off for 4 s granted 11 Mbit/s, and missed blocks for good. | no |
+
+### Mended links against late blocks
+
+This is a real trade-off. Only more traffic shows that links have mended, and more traffic on links that have not makes blocks late. `no_block_is_refused_once_the_links_have_mended` wants the grant doubled within about 2 s.
+
+| growth | seeds of that test that pass | lowest share with one lane |
+| --- | --- | --- |
+| slow: `GROWTH = (0.08, 0.02)`, `RETURN_TIME` 1 s | not run, since it needs 4 s to double | 100% in four runs |
+| fast: `GROWTH = (0.08, 0.3)`, `RETURN_TIME` 0.7 s | 4 of 8 | 85 to 88% |
+| slow, and a block of over 500 ms begins by going ever faster | 6 of 8, and then 3 of 4 | 100%, but for 87% behind processors |
+
+The last is kept. It adds no byte to the stream, and a node that has handled more than its grant raises that at once. Probing for the whole block, and not for its first 500 ms, left 51 and 82% of 4 MB blocks on time at four times the capacity.
+They now have 77 to 100%, where the old code has 65 to 100%.
+
+### Wrong guesses
+
+- I expected a bound of the grant by the traffic to cap the overshoot. A full grant brings a node 0.6 to 0.9 of it, so any fixed bound either stops the growth or allows half as much again.
+- I took late blocks at the end of a turn for a fault of the cubic. The leader's laps were starved by its own next block.
+
+## What is left
+
+1. Make these tests pass, none of them loosened: the one above on all 40 seeds, and those of bugs 717, 904 and 2002, of `half-capacity`, and of overloaded processors.
+2. Search the capacities again, and run the grid on fresh seeds. One lane still has late runs, mostly where a leader's own link is overrun for the 400 ms of its turn.
+3. Run the scripts of bugs 583, 779, 780, 819 and 2001, and policers and processors on real processes.
+4. Votes need a queue of under 50 ms, which bursts pass long before a grant exists.
+5. Delete `carries`, `is_full` and `has_overflowed` from reports, and let the adversary lie in receipts.
+6. A receipt's `cause` never says "disk", no status shows it, and a node's queues and fetches have no single budget of memory.
