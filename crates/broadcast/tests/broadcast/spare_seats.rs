@@ -37,8 +37,8 @@ fn remote_wait(net: &Net, block: BlockRef) -> u128 {
     REMOTE.map(|it| (net.nodes[it].when(is_it).unwrap() - sent).as_millis()).max().unwrap()
 }
 
-/// By stripe: those that are sent whole shreds of it by a head other than a carrier, although they are no carriers.
-fn served_by_heads(net: &Net, sent: &[Sent]) -> BTreeMap<usize, BTreeSet<usize>> {
+/// By stripe and head: those that are sent whole shreds of it by a head other than a carrier, although they are no carriers.
+fn served_by_heads(net: &Net, sent: &[Sent]) -> BTreeMap<(usize, usize), BTreeSet<usize>> {
     let (layout, mut served) = (layout(net), BTreeMap::<_, BTreeSet<_>>::new());
     for it in sent.iter().filter(|it| it.from != 0 && matches!(it.body, Body::Shred(..))) {
         // A leaf gets one index in 22 of a full set whole.
@@ -53,7 +53,7 @@ fn served_by_heads(net: &Net, sent: &[Sent]) -> BTreeMap<usize, BTreeSet<usize>>
         });
         let carries = |node| layout.seats(rank(net, node)).contains(stripe);
         if is_from_head && !carries(it.from) && !carries(it.to) {
-            served.entry(stripe).or_default().insert(it.to);
+            served.entry((stripe, it.from)).or_default().insert(it.to);
         }
     }
     served
@@ -103,13 +103,12 @@ fn liars_get_no_more_seats_than_their_room_and_a_heads_bound_and_push_nobody_out
     }
     let (block, sent) = broadcast(&mut net, 11);
     let after = served_by_heads(&net, &sent);
-    assert!(before.len() > STRIPES / 2 && after != before, "{before:?}");
+    let has_liar = after.values().flatten().any(|it| !REMOTE.contains(it));
+    assert!(before.len() > STRIPES / 2 && has_liar, "{before:?}");
     assert!(after.values().all(|it| it.len() <= layout.most_spares()), "{after:?}");
     for liar in 1..REMOTE.start {
-        assert!(
-            after.values().filter(|it| it.contains(&liar)).count()
-                <= layout.spare_room(rank(&net, liar))
-        );
+        let seats = after.iter().filter(|it| it.1.contains(&liar)).map(|((stripe, _), _)| *stripe);
+        assert!(StripeSet::from_iter(seats).count() <= layout.spare_room(rank(&net, liar)));
     }
     assert!(remote_wait(&net, block) < 65);
 }
