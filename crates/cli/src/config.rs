@@ -62,7 +62,7 @@ pub struct NodeFile {
     #[serde(default, deserialize_with = "Size::as_usize")]
     max_datagram_bytes: Option<usize>,
     turn_us: Option<u64>,
-    shards: Option<usize>,
+    pub shards: Option<usize>,
     max_send_threads: Option<usize>,
     max_worker_threads: Option<usize>,
     flood_filter_threads: Option<usize>,

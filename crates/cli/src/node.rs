@@ -24,7 +24,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Outcome {
-    crate::allocator::tune_for_a_node();
+    crate::allocator::tune_for_a_node(crate::allocator::needs_arenas(&args.config));
     // A start has no client to tell and has confirmed nothing, so it is safe to end anywhere.
     let mut signals = Signals::catch()?;
     let hangups = signals.catch_hangups()?;

@@ -110,6 +110,7 @@ impl Broadcast {
     pub fn split(&mut self, link: &mut Link, width: Width, send_themselves: bool) -> Vec<Remote> {
         assert!(self.may_split(), "the sets have been given away already, or a job has one");
         self.give_orders(link);
+        link.env.width = width;
         link.out.lines.set_width(width);
         let queues = std::iter::repeat_with(Vec::new).take(width.get()).collect();
         self.apart = Some(Apart { width, link_view: LinkView::of(link), queues }.into());

@@ -29,7 +29,7 @@ pub enum Command {
 
 pub fn run(command: Command) -> Outcome {
     if matches!(command, Command::BenchNode(_) | Command::ClusterNode(_)) {
-        crate::allocator::tune_for_a_node();
+        crate::allocator::tune_for_a_node(false);
     }
     match command {
         Command::Cluster(args) => cluster::run(args),

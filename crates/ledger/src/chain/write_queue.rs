@@ -12,7 +12,7 @@ use crate::io::action::Event;
 use crate::io::actions::Actions;
 use crate::io::storage::{Write, WriteFailed};
 
-/// The most block bytes that may wait for the disk. Further sets are dropped, and fetched again
+/// The most block bytes that may wait for the disk, for each shard. Further sets are dropped, and fetched again
 /// later. If two of the largest blocks are more than this, those may wait.
 const MAX_QUEUED_BYTES: usize = 32 << 20;
 
@@ -154,7 +154,8 @@ impl WriteQueue {
     fn spare_bytes(&self, env: &Env, unrecorded: usize) -> usize {
         let waiting = self.queued_bytes
             + if self.is_stalled(env.now) { unrecorded + self.bulk.bytes() } else { 0 };
-        MAX_QUEUED_BYTES.max(2 * env.cluster.largest_block_bytes()).saturating_sub(waiting)
+        let room = MAX_QUEUED_BYTES * env.width.get();
+        room.max(2 * env.cluster.largest_block_bytes()).saturating_sub(waiting)
     }
 
     /// Whether this node may begin a block. Its bytes stay in memory until its slot is recorded.

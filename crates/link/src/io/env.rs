@@ -16,6 +16,7 @@ use crate::rate_limiter::Rate;
 use crate::schedule::Schedule;
 use crate::schedule::openings::Openings;
 use crate::time::{Time, WallOffset, ms};
+use crate::wire::class::Width;
 use crate::wire::packet::KeyPrefix;
 
 /// The speed assumed of a link that is declared unlimited.
@@ -53,6 +54,8 @@ pub struct Env {
     pub unlisted_link_mbit: u32,
     /// The [length](crate::beat::length) of a busy thread's beat.
     pub beat: Duration,
+    /// How many shards this process has.
+    pub width: Width,
     /// How late the timers that are running now have been started; zero for any other input.
     pub lateness: Duration,
     /// Since when packets may have waited in the socket; [`Time::NEVER`] if none does.
@@ -84,6 +87,7 @@ impl Env {
             spare_of: None,
             compute,
             beat: Duration::ZERO,
+            width: Width::ONE,
             lateness: Duration::ZERO,
             unread_since: Time::NEVER,
             ticked_at: now,
