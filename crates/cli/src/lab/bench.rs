@@ -53,7 +53,7 @@ pub struct Args {
     /// The number of slots in each trial that is not of a rate
     #[arg(long, default_value_t = 25, value_parser = value_parser!(u64).range(1..=10_000))]
     slots: u64,
-    /// Leave this many of a receiver's first seconds out of its costs
+    /// Leave this many of a receiver's first seconds out of its costs. A rate rises to its full height during them
     #[arg(long, value_name = "SECONDS", default_value_t = 0)]
     warm_up: u16,
     /// How many validators lead each slot at once

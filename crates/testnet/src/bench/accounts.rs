@@ -89,6 +89,7 @@ impl Account {
 #[derive(Default)]
 pub(super) struct Tally {
     pub blocks: usize,
+    pub block_bytes: usize,
     pub completed: usize,
     /// How many blocks came before the first that was late or not fully relayed.
     pub before_first_fault: Option<usize>,

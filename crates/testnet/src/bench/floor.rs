@@ -70,7 +70,7 @@ impl Floor {
 
         let longest = vec![0; GsoBatch::MAX_DATAGRAMS * MAX_DATAGRAM_BYTES];
         let batches = Vec::from_iter(played.iter().flat_map(|it| runs(stage, it, &longest)));
-        let sent_per_set = stage.timetable(Slot(0)).of_set(0).count();
+        let sent_per_set = stage.timetable(Slot(0)).of_set(0, false).count();
         let duties = played.iter().map(|block| block.duties.len());
         let packets = batches.iter().map(GsoBatch::datagrams).chain(duties).sum();
         let ((sent, send_ms), _) =
@@ -133,7 +133,8 @@ fn receive(
             cpu_ms(drain).1
         });
         let (accounts, stop) = (&Accounts::default(), &AtomicBool::new(false));
-        let played = Generator { stage, peers, accounts, requests: false, stop }.play(slots);
+        let played = Generator { stage, peers, accounts, requests: false, rising_slots: 0, stop }
+            .play(slots);
         done.store(true, Relaxed);
         let blocks = std::iter::from_fn(|| accounts.close_next(Time::NEVER));
         played.map(|()| (blocks.collect(), receiver.join().expect("no panics")))

@@ -44,6 +44,8 @@ pub(super) struct Generator<'a> {
     pub accounts: &'a Accounts,
     /// Whether peers also ask the node for repair.
     pub requests: bool,
+    /// Over this many first slots the blocks grow to their size.
+    pub rising_slots: u64,
     /// Once this is set, no more blocks are begun.
     pub stop: &'a AtomicBool,
 }
@@ -87,10 +89,20 @@ impl Generator<'_> {
         {
             thread::sleep(cluster.schedule().start(place) - AHEAD - now());
             block = load.block(file.genesis_unix_ms, place, block);
+            let len = self.len_at(place);
+            self.accounts.tally().block_bytes += len;
             let free = lent.pop_front_if(|it| Arc::strong_count(it) == 1).and_then(Arc::into_inner);
-            let script = self.script(place, &block, made, free.unwrap_or_default());
+            let script = self.script(place, &block[..len], made, free.unwrap_or_default());
             lent.push_back(self.share_out(script, queues));
         }
+    }
+
+    /// The length of the block at `place`. A shorter one lacks some full sets, so that its last has the usual shape.
+    fn len_at(&self, place: Slot) -> usize {
+        let (load, set_bytes) = (self.stage.load, self.stage.cluster.settings().coding.set_bytes());
+        let to_rise = self.rising_slots.saturating_sub(load.lanes.slot_of(place).0) as usize;
+        let lacking = load.block_bytes / set_bytes * to_rise / (self.rising_slots as usize + 1);
+        load.block_bytes - lacking * set_bytes
     }
 
     /// Makes `bytes` the block at `place`, as the child of the one before it in its lane.

@@ -54,8 +54,10 @@ pub(super) struct Departure {
 pub(super) type Copies<T> = ArrayVec<T, 2>;
 
 impl Timetable {
-    /// The shreds that are sent of one set, by index.
-    pub fn of_set(&self, number: u16) -> impl Iterator<Item = (u8, &Departure)> {
+    /// The shreds that are sent of one set, by index. The last set of a shorter block goes as the rehearsed block's did.
+    pub fn of_set(&self, number: u16, is_last: bool) -> impl Iterator<Item = (u8, &Departure)> {
+        let last = self.departures.keys().next_back().filter(|_| is_last);
+        let number = last.map_or(number, |it| it.0);
         let sent = self.departures.range((number, 0)..=(number, u8::MAX));
         sent.map(|(&(_, index), departure)| (index, departure))
     }

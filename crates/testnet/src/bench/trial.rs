@@ -162,7 +162,7 @@ impl Bench<'_> {
 
         let tally = accounts.tally();
         let (blocks, lateness) = (tally.blocks, tally.lateness.waits());
-        let copies = |bytes: usize| bytes as f64 / (blocks * stage.load.block_bytes) as f64;
+        let copies = |bytes: usize| bytes as f64 / tally.block_bytes as f64;
         let seconds =
             |blocks| (blocks * stage.load.block_bytes) as f64 / 1e6 / stage.load.mb_per_second();
         let to_confirm = if stage.cluster.settings().acknowledge { blocks } else { 0 };
@@ -212,10 +212,12 @@ impl Bench<'_> {
         accounts: &Accounts,
     ) -> io::Result<Used> {
         let (peers, stop) = (&self.peers, &AtomicBool::new(false));
-        let generator = Generator { stage, peers, accounts, requests: kind == Kind::Serving, stop };
         let used = || self.runtime.block_on(node.used());
         let clock = stage.cluster.clock();
         let warm_slots = stage.load.slots_in(self.options.warm_up).min(slots - 1);
+        let (requests, rising_slots) =
+            (kind == Kind::Serving, if kind == Kind::Rate { warm_slots } else { 0 });
+        let generator = Generator { stage, peers, accounts, requests, rising_slots, stop };
         let warm_at = clock.genesis + clock.slot_len * warm_slots as u32;
         let (before, warm) = thread::scope(|scope| {
             let playing = spawn(scope, "bench-play", || generator.play(slots));

@@ -115,7 +115,7 @@ impl Script {
         writer.requests(wanted);
         if let Some(stripes) = &stage.stripes {
             writer.sets(sets, |writer, set| {
-                let sent = timetable.of_set(set.header().number);
+                let sent = timetable.of_set(set.header().number, set.header().last);
                 sent.for_each(|(index, left)| {
                     writer.by_stripes(stripes, &set.shared_shred(index), left)
                 });

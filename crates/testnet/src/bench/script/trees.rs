@@ -132,12 +132,13 @@ impl Writer<'_> {
             *seats =
                 Seats { of, by_index: header.shape.indices().map(|_| OnceCell::new()).collect() };
         }
-        let mut journeys =
-            Vec::from_iter(self.timetable.of_set(header.number).map(|(index, left)| {
+        let mut journeys = Vec::from_iter(self.timetable.of_set(header.number, header.last).map(
+            |(index, left)| {
                 let new =
                     || Seat::new(self.stage, trees, self.timetable.id, &set.shared_shred(index));
                 self.follow(index, seats.by_index[usize::from(index)].get_or_init(new), left)
-            }));
+            },
+        ));
         let rebuildable = trees.first_wave_indices(header).count();
         let is_sent_if_rebuilt =
             |journey: &Journey| settings.relay_rebuilt && usize::from(journey.index) < rebuildable;
