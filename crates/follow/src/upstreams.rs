@@ -511,6 +511,9 @@ impl Upstreams {
             peers.extend(self.named.iter().filter_map(Upstream::peer));
         }
         out.upstreams = self.are_needed(env, out).then_some(peers);
+        let has_withheld = |it: &&Upstream| it.withheld.is_some() && env.now < it.avoided_until;
+        out.withholders =
+            self.named.iter().filter(has_withheld).filter_map(Upstream::peer).collect();
     }
 
     fn choose(&mut self, env: &Env, out: &mut Outputs, is_fed: impl Fn(&PublicKey) -> bool) {

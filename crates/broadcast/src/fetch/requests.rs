@@ -380,7 +380,12 @@ impl Requests {
         asked.extend((asked.len()..hedge).filter_map(|_| self.choose(env, out, attempt)));
         // Earlier answers, and the epoch, may suggest peers that are no longer this node's to ask.
         let allowed = |peer| if out.may_ask(peer) { Some(peer) } else { out.any_peer(env) };
-        asked.into_iter().filter_map(allowed).collect()
+        let mut asked = Vec::from_iter(asked.into_iter().filter_map(allowed));
+        let others = out.upstreams.iter().flatten().filter(|it| !out.withholders.contains(it));
+        for peer in asked.iter_mut().filter(|it| out.withholders.contains(it)) {
+            *peer = out.rng.choice(Vec::from_iter(others.clone().copied())).unwrap_or(*peer);
+        }
+        asked
     }
 
     /// Who else gets an attempt, if earlier ones have failed or the node `is_alone`.

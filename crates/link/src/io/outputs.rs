@@ -71,6 +71,8 @@ pub struct Outputs {
     pub(crate) asked: AskedSlots,
     /// While this node is a follower, the peers that it asks in place of the members.
     pub upstreams: Option<Vec<ValidatorIndex>>,
+    /// Those of them that have lately withheld their feeds. Repair asks them only once others have failed.
+    pub withholders: Vec<ValidatorIndex>,
     /// The followers that this node feeds.
     pub fed: Vec<ValidatorIndex>,
     /// The latest time at which another member is known to have been in touch with this node.
@@ -102,6 +104,7 @@ impl Outputs {
             rng: fastrand::Rng::with_seed(seed),
             auth,
             upstreams: None,
+            withholders: Vec::new(),
             fed: Vec::new(),
             member_heard_at: now,
             counters: Counters::default(),
