@@ -6,9 +6,9 @@
 
 ## Cause
 
-A stall ended once none of its requests had been *sent* for 5 s, which was thought longer than any backoff. But a node that lacks thirty such blocks shares one pace among them, and the watched one went unsent for longer.
-The stall began again, and the warning needs one of 10 s.
+A stall ends once none of its requests has been sent for 5 s. A node that lacked thirty such blocks left the watched one unasked for 5.2 s. Its stall began again, and the warning needed one of 10 s.
+Why that request paused was not traced. My first guess was that it waited for the pace, but keeping a stall alive for that changed nothing.
 
 ## Fix
 
-A stall lasts for as long as a round still wants one of its requests.
+The warning now goes by the peers' answers: it lasts until a set of that slot comes, or until no peer has said for 10 s that it has forgotten it.

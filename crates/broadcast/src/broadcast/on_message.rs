@@ -75,7 +75,7 @@ impl Broadcast {
                 self.keeper.handle(&link.env, &mut link.out, from, (nonce, &book))?
             }
             Message::Booked(_, answer) => self.booker.handle(env, out, from, answer)?,
-            Message::Forgotten(nonce) => self.fetcher.got_forgotten(from, nonce)?,
+            Message::Forgotten(nonce) => self.fetcher.got_forgotten(env.now, from, nonce)?,
             Message::Nothing(nonce) => self.fetcher.got_nothing(env, from, nonce)?,
             Message::Headers(nonce, headers) => {
                 self.fetcher.got_headers(env, out, from, nonce, headers)?

@@ -312,9 +312,14 @@ impl Fetcher {
     }
 
     /// Notes that `from` has forgotten the slot that it was asked about.
-    pub fn got_forgotten(&mut self, from: ValidatorIndex, nonce: Nonce) -> Result<(), DropReason> {
+    pub fn got_forgotten(
+        &mut self,
+        now: Time,
+        from: ValidatorIndex,
+        nonce: Nonce,
+    ) -> Result<(), DropReason> {
         let key = self.requests.asked(from, nonce).ok_or(DropReason::Unsolicited)?;
-        self.requests.search.note_forgotten(key.slot());
+        self.requests.search.note_forgotten(now, key.slot());
         Ok(())
     }
 

@@ -35,6 +35,9 @@ const GUESTS_LINGER: Duration = ms(30_000);
 /// A stall is over once none of its requests has been sent for this long, which is more than any backoff.
 const STALL_LIFETIME: Duration = ms(5000);
 
+/// A node that lacks many blocks may not ask for the same one within that time, so a peer's word counts for longer.
+const FORGOTTEN_LIFETIME: Duration = ms(10_000);
+
 /// The operator is told of a stall that has lasted this long.
 const TELL_AFTER: Duration = ms(10_000);
 
@@ -68,8 +71,8 @@ pub struct Search {
     turns: [RateLimiter; 4],
     needs_upstreams_until: Time,
     stall: Option<Stall>,
-    /// The slot of the latest stall that a peer has said it has forgotten.
-    forgotten: Option<Slot>,
+    /// The latest stall whose slot a peer has said it has forgotten. Its `latest` is when one last said so.
+    forgotten: Option<Stall>,
 }
 
 impl Search {
@@ -116,6 +119,7 @@ impl Search {
     /// Notes that a set of `slot` has been fetched.
     pub(super) fn note_progress(&mut self, slot: Slot) {
         self.stall.take_if(|stall| stall.slot == slot);
+        self.forgotten.take_if(|stall| stall.slot == slot);
     }
 
     fn stall(&self, now: Time) -> Option<Stall> {
@@ -144,13 +148,20 @@ impl Search {
         self.stall_longer_than(now, TELL_AFTER).map(|stall| stall.slot)
     }
 
-    pub(super) fn note_forgotten(&mut self, slot: Slot) {
-        self.forgotten = self.stall.map(|it| it.slot).filter(|&it| it == slot).or(self.forgotten);
+    pub(super) fn note_forgotten(&mut self, now: Time, slot: Slot) {
+        let mut known = self.forgotten(now).into_iter().chain(self.stall);
+        if let Some(stall) = known.find(|it| it.slot == slot) {
+            self.forgotten = Some(Stall { latest: now, ..stall });
+        }
     }
 
-    /// That slot, if a peer has said that it has forgotten it.
+    fn forgotten(&self, now: Time) -> Option<Stall> {
+        self.forgotten.filter(|it| now < it.latest + FORGOTTEN_LIFETIME)
+    }
+
+    /// The slot of such a block, if peers go on saying that they have forgotten it.
     pub fn forgotten_by_peers(&self, now: Time) -> Option<Slot> {
-        self.unserved(now).filter(|&slot| self.forgotten == Some(slot))
+        self.forgotten(now).filter(|it| it.latest - it.since >= TELL_AFTER).map(|it| it.slot)
     }
 
     pub(super) fn forget_peer(&mut self, peer: ValidatorIndex) {
