@@ -1,6 +1,6 @@
 # A busy node works on a beat
 
-**A block of 2 kB costs RATIO of what it did, and the aim was a third.** This page has the rule, what each step gained alone, and where the rest goes.
+**A block of 2 kB costs about three quarters of what it did, and the aim was a third.** This page has the rule, what each step gained alone, and where the rest goes.
 
 ## The problem
 
@@ -40,7 +40,7 @@ Calls end a rest, since a client that makes them one after another would get 200
 | repair looks only at open places | 23 to 4 µs in the profile | |
 | a signature's table entries are fetched first | 51 to 39 µs | |
 | a subscriber is woken once in a turn | 90 to 74 µs, and 2.2 sleeps of the API's thread to 1.6 | |
-| [shared commits](storage-cost.md), with wire format 7 | 0.90, 0.89 | 8 to 5 |
+| [shared commits](store.md), with wire format 7 | 0.90, 0.89 | 8 to 5 |
 
 For 250 kB the beat took the send threads from 800 to 460 µs, since a run now has the shreds of several blocks. That gain was absent while a heavy load still cut the beat to a third, so only a short beat is cut.
 The protocol used to send after each batch of 64 datagrams, and then hold the turn's other shreds for the relay's pause. They would have waited a whole beat, so now only the turn's tick sends.

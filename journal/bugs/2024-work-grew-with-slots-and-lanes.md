@@ -16,5 +16,3 @@ The leader makes one pass. Repair starts above each lane's root, and leaves out 
 ## Tests
 
 `repair_looks_at_no_lane_without_a_leader_and_at_nothing_below_a_root` counts the places that are looked at. The leader's part changes no behaviour, and has no test of its own.
-
-MEASURED
