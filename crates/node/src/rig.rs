@@ -296,6 +296,7 @@ impl SteppedNode {
                         writes.take(writes.len().is_multiple_of(2)),
                         reporter,
                     );
+                    self.store.write_ahead();
                 }
             }
             Worker::Serve => {

@@ -18,10 +18,11 @@ const WRITES_AT_ONCE: usize = 256;
 /// after that. If no turn ends in time, it begins after the second number.
 const BEATS_TO_COMMIT: [f64; 2] = [1.5, 2.25];
 
-/// In the middle of a block, sets collect for this long, or up to so many bytes. Waking the thread for each set would
-/// cost more than writing it, and what is left for the block's end to write delays that.
+/// In the middle of a block, sets collect for this long. Waking the thread for each set would cost more than writing it.
 const MID_BLOCK_DELAY: Duration = Duration::from_millis(25);
-const MID_BLOCK_BYTES: usize = 2 << 20;
+
+/// Sets of so many bytes wait for nothing. A commit costs little beside them, and the protocol drops sets if too many wait.
+const ENOUGH_BYTES: usize = 2 << 20;
 
 /// How long a write may wait. It takes those before it along.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -117,12 +118,10 @@ impl Schedule {
     fn due(&self, now: Instant) -> Option<Instant> {
         let Writes { queued, haste, bytes } = &self.writes;
         let wait = match (*haste)? {
-            _ if queued.len() >= WRITES_AT_ONCE => None,
-            Haste::MidBlock if *bytes < MID_BLOCK_BYTES => {
-                self.taken_at.map(|at| at + MID_BLOCK_DELAY)
-            }
+            _ if queued.len() >= WRITES_AT_ONCE || *bytes >= ENOUGH_BYTES => None,
+            Haste::MidBlock => self.taken_at.map(|at| at + MID_BLOCK_DELAY),
             Haste::NextCommit => self.held_until(now),
-            Haste::MidBlock | Haste::AtOnce => None,
+            Haste::AtOnce => None,
         };
         Some(wait.map_or(now, |at| at.max(now)))
     }
@@ -170,6 +169,11 @@ impl WriteQueue {
 
     pub(crate) fn len(&self) -> usize {
         self.state().schedule.writes.len()
+    }
+
+    /// Whether a leader waits for any of the queued writes.
+    pub(crate) fn has_urgent(&self) -> bool {
+        self.state().schedule.writes.queued.iter().any(|it| it.0.is_urgent())
     }
 
     /// Queues writes, each with whether a byte stream awaits it. The node's `beat` is given if a turn has ended.
@@ -282,7 +286,7 @@ mod tests {
         let (key, rule) = (SecretKey::from_seed([1; 32]), CodingRule::default());
         let mut cut = Shredder::new(ClusterId([1; 32]), key, rule, Slot(0), None);
         let [_, set] = [(); 2].map(|()| cut.next_set(&vec![0; rule.set_bytes()]).set());
-        let many = MID_BLOCK_BYTES / rule.set_bytes();
+        let many = ENOUGH_BYTES / rule.set_bytes();
         for (count, awaited, wait) in [
             (many - 1, false, MID_BLOCK_DELAY),
             (many, false, Duration::ZERO),

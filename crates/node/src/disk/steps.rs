@@ -72,13 +72,12 @@ impl ArchiveQueues {
     }
 }
 
-/// Applies a batch of writes and answers it. Then it prepares for the next, while nobody waits.
+/// Applies a batch of writes, and answers it.
 pub(crate) fn write(store: &mut Store, writes: Vec<Write>, reporter: &Reporter) {
     let started = Instant::now();
     let results = store.apply(&writes);
     let took = started.elapsed();
     reporter.report(DiskResult::Written { writes, results, took });
-    store.write_ahead();
 }
 
 /// Answers a peer's query from the local disk or from what has been downloaded, or passes it on to `archive`.
