@@ -82,6 +82,39 @@ The old tests found one more. The budget by which heads spare a leaf's link char
 
 ## Results
 
+**Promise 3 holds at each size.** Each row is one run of `kestrel sim --scenario scenarios/promise.toml --nodes 100 --slots 10 --set network.mtu=MTU`: blocks of 8 MB, 15% loss, and a tenth of the nodes down.
+The 2,000 of the file were not run. The run at 9,000 lasts 4 s, so much of it passes before its paths are proved.
+
+| MTU | on time, for the worst block | p50 and p99 in ms | pairs that needed repair | bytes to a live node for a block's byte |
+| --- | --- | --- | --- | --- |
+| 1,280 | 100% | 104, 237 | 0 | 1.60 |
+| 1,500 | 100% | 103, 224 | 0 | 1.55 |
+| 9,000 | 100% | 95, 279 | 0 | 1.67, with the trials |
+
+**A block of 250 kB takes 140 datagrams at an MTU of 9,000, in place of 437. The aim of 60 is missed.** That is all that a live node sends, in 16 lanes of 50 ms among 100 simulated nodes, at 15% loss with a tenth down.
+It is the difference between a run of 80 slots and one of 60, since proving the paths takes the first 3 s. The aim counted only first waves to live nodes.
+
+| where they go | datagrams for a block |
+| --- | --- |
+| To dead nodes, whose paths are never proved, so that nothing is packed. They get 15% of the bytes | about 58, estimated from those bytes |
+| To live nodes: 380 packets in 20 runs, which would fill about 57 datagrams. The rest is whole shreds, of which only six fit, paths that are not proved yet, and control traffic. Those were not told apart | about 82 |
+
+Letting a path begin at the size that most others have proved would save most of the first row. It was not tried.
+
+**The envelope costs processor time at 1,500, where the aim was none.** `kestrel bench --only median --slots 15 --cores 1` ran alternately, as release builds on reserved cores of a busy AMD EPYC.
+
+| CPU ms for a block of 8 MB, in the order of the runs | all threads | the packet thread |
+| --- | --- | --- |
+| `cc66ecaa` | 62.7, 57.3, 58.0 | 51.5, 47.1, 48.1 |
+| `5e696fa9`, with numbered datagrams from the benchmark | 66.0, 61.3, 64.7 | 55.3, 51.2, 54.2 |
+
+That is 5 to 12% more. It does not isolate the envelope: the shard's seam had [cost 4 to 8%](shards.md) before it, and the beat came between. In a profile, the envelope's own functions had 5% of the packet thread,
+without what is inlined into the loop that receives. Numbers had 1.7%, packing 1.5%, asking whether the sender is still heard 1.1%, and the head's tag 1.0%. Runs are 2.5 datagrams long among 2,000 peers, so I take most of it for cache misses.
+A peer's hot fields now share 128 bytes, and the two lookups are dense. **That change has not been timed.** The rest is one SipHash at each end, which the format requires.
+
+The simulator pays for the same things. One run of the scenario above took 43 s of processor time in place of 29, on a crowded machine and with the beat besides. The envelope had about a fifth of a profile.
+At 1,280 it took 79 s, probably since each receiver hashes the shreds that it has joined.
+
 **Trials of jumbo sizes broke promise 3, and packing did not.** At an MTU of 9,000, 16 lanes of 250 kB among 150 nodes had 81% of the worst block on time, and half the pushes. I suspected W11, the allowance and the gauge.
 A trial that fell due asked to be woken at time 0. The broadcast took that for a starved processor, and let go of the sets that it keeps for partners. With the wake at the present time, all blocks were on time.
 
