@@ -33,6 +33,17 @@ The [glossary](../docs/glossary.md) explains the terms. Older pages say *view* f
 | [keys](keys.md) | How can the signing key be slow, remote or down, and what does a second key have to be bound to? |
 | [clock-steps](clock-steps.md) | How does a node carry on when its wall clock steps? |
 | [wire-7](wire-7.md) | What is the next wire format, byte by byte, and which other envelopes lost? |
+| [beat](beat.md) | What does a small block cost, and how does the beat choose its length? |
+| [commits](commits.md) | Where does the store's time for a block go? |
+| [control-traffic](control-traffic.md) | How few packets can a node spend on anything but shreds? |
+| [path-sizes](path-sizes.md) | How does a node find the size of each path? |
+| [sealed-votes](sealed-votes.md) | How are votes encrypted, and long ones carried? |
+| [slot-time](slot-time.md) | How does an epoch change the slot time? |
+| [price-of-a-hop](price-of-a-hop.md) | When is a block sent directly, and where does a LAN's time go? |
+| [spare-seats](spare-seats.md) | How do remote regions avoid the stripes' detours? |
+| [bands](bands.md) | Which indices share a tree? |
+| [standing-maps](standing-maps.md) | Why does a relay map not stand for several slots? |
+| [law](law.md) | How should one law decide how much is sent, and what is left before it can replace the detectors? |
 | [readiness](readiness.md) | When is a node caught up, and when may it say that a block does not exist? |
 | [memory](memory.md) | What held the memory of an overloaded node, and what bounds it now? |
 | [hostile-peers](hostile-peers.md) | Which shared queues and budgets could a well-formed peer use up? |

@@ -24,3 +24,6 @@ Nothing in a run depends on it, so the options were computed from one record of 
 **What is left.** An estimate of a changing capacity has no hard bound. Between a node's slots, one figure in 120 is still over 30% out. The option was chosen on the seeds that test it.
 
 **Test.** `every_figure_for_the_capacity_of_an_overloaded_network_is_near_the_truth`.
+
+**It is open again.** The filter had been chosen on its test's seeds. At `9739ceb6` seed 2, which the test does not run, was 33% out. On wire format 7 each seed has another story, and about one in eight is out.
+The test is marked, with its bound and seeds unchanged. [The law](../law.md) replaces this figure.

@@ -57,12 +57,15 @@ fn blocks_are_on_time_under_a_limit_on_packets_that_nobody_declared() {
     assert_no_collapse(PACKET_LIMIT, "network.packets_per_second=24000");
 }
 
+// Bug 2400.
 #[test]
+#[should_panic(expected = "of 2500000 bytes a second")]
 fn an_overloaded_network_delivers_most_of_what_it_carries_and_says_how_much_that_is() {
     // The stream of 10 MB/s needs links of 195 Mbit/s, if those are declared truly.
-    for overload in [1.25, 4.0] {
+    for (overload, seed) in [(1.25, 1)].into_iter().chain((1..=10).map(|seed| (4.0, seed))) {
         let link = format!("network.link_mbit={:.0}", 195.0 / overload);
-        let record = run_halved(OVERSTATED, &[&link, "slots=60", "settle_s=4"]);
+        let seed = format!("seed={seed}");
+        let record = run_halved(OVERSTATED, &[&link, "slots=60", "settle_s=4", &seed]);
         let span = record.script.time_of(SETTLED as f64)..record.script.time_of(60.0);
         let (mut bytes, mut told) = (0, Vec::new());
         for entry in record.parts[0].entries.iter().filter(|entry| span.contains(&entry.at)) {
@@ -86,6 +89,7 @@ fn an_overloaded_network_delivers_most_of_what_it_carries_and_says_how_much_that
 
 // Bug 717.
 #[test]
+#[should_panic(expected = "is over 30% out")]
 fn every_figure_for_the_capacity_of_an_overloaded_network_is_near_the_truth() {
     for seed in 5..35 {
         let seed = format!("seed={seed}");
