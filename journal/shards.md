@@ -1,7 +1,6 @@
 # Shards own the bytes, and the core owns the decisions
 
-**One shard exists, and runs on the core's thread. No node is faster for it yet.** Several shards, their threads and sockets, leading through them and the deletion of jobs are not built.
-The aim of 1,100 MB/s into one node therefore still stands. This page has the seam, how it was checked, and the steps that are left.
+This page has the seam, and how it was checked while one shard ran on the core's thread. [Several shards](shard-threads.md) has the threads, their gain, and the steps that are left.
 
 ## The problem
 
@@ -27,7 +26,7 @@ Admitting a shred asked the fetcher, and relaying one read the relay maps and th
 | order | when |
 | --- | --- |
 | `View`, then `MapKnown` or `Purge` | a map, a wish, a grant, a ban, a completed block or a root |
-| `Adopt`, `Reopen`, `Empty`, `Forget` | the table decides what stays in memory |
+| `Adopt`, `Reopen`, `Refuse`, `Empty`, `Forget` | the table decides what stays in memory |
 | `ForgetWaves`, `ForgetPeer` | an epoch, or a change of keys |
 | `Take`, `Handle`, `Lend` | the answers to `Referred` |
 
@@ -81,7 +80,7 @@ The two commits are 105 apart, so this does not isolate the shard. The leader, w
 | leader | 485, 498, 474 | 516, 501, 532 | +6.5% |
 | median stake, 16 lanes of 250 kB every 50 ms, on 4 cores | 7.10, 7.55, 7.46 | 7.87, 8.47, 7.82 | +5.4% |
 
-**The seam bears a delay.** In an experiment the core heard every report 2 ms late, still on one thread ([`late-reports.patch`](unmerged)). All five promises held in six scenarios, and in 60 random ones of `kestrel sim --explore`.
+**The seam bears a delay.** In an experiment the core heard every report 2 ms late, still on one thread. All five promises held in six scenarios, and in 60 random ones of `kestrel sim --explore`.
 
 | one run each | p50 and p99 in ms: inline; late | signature checks: inline | late | late, and mended |
 | --- | --- | --- | --- | --- |
@@ -91,7 +90,7 @@ The two commits are 105 apart, so this does not isolate the shard. The leader, w
 | two changes of epoch, by stripes | 71, 196; 74, 220 | 44,361 | 152,775 | 48,477 |
 
 It found one fault. The core learns of a set that it has itself let in only when `Seen` comes back, so it checks the signature of every answer until then. The mending is to call `handle_seen` at admission, and to ignore a second `Seen`.
-That is `seen-at-admission.patch`. Inline it should change nothing, but its records were not compared, so it is not merged. The late runs are of a later commit than the inline ones, and their p99 was not traced.
+The core now does so. The late runs are of a later commit than the inline ones, and their p99 was not traced.
 
 ## What failed, and what was rejected
 
@@ -102,39 +101,3 @@ That is `seen-at-admission.patch`. Inline it should change nothing, but its reco
 - **The held blocks in the view.** There can be 20,000 of them, and each block would copy them. One place for each lane errs only toward asking the core.
 - **Reports as return values.** A packet can make several, and the core must hear `Seen` before the shred is relayed, since that times a slot that follows consensus. A trait that the shard calls keeps that order inline, and becomes a queue on a thread.
 - **Deleting jobs now.** Without them the packet thread took 1,140 to 1,480 ns for a packet, against 660 to 820 ([jobs](jobs.md)). Until shards have threads, that would only lower the highest rate.
-
-## The steps that are left
-
-Keep comparing records for as long as one shard is the default. It found in minutes what no test did.
-
-1. **Give a shard its own port, in place of `Link`.** It uses exactly these.
-
-   | of the link | what it needs on a thread |
-   | --- | --- |
-   | `env` | A copy, replaced with the view. `now` and `lateness` are the shard's own. |
-   | `authenticator().open`, and the sealers | The readers already have copies of the keys. |
-   | `count`, `gauge.note_received`, `note_heard` | Its own sums, reported once in a turn, like `Pushed`. |
-   | `rng` | Its own stream. **This ends identical records,** so do it last and alone. |
-   | `signatures` | Its own budget. A forger then gets one check at each shard, after which its packets go to the core. |
-   | `link_busy_until`, `link_rate` | The pacer is one time, and can be one atomic. `votes_wait_until`, `link_wanted_until` and the measured link go with it. |
-   | `send_run` | The confirmed addresses, in the view. A run to an unconfirmed one spends an allowance and may probe (T4), so report it to the core instead. |
-   | `is_following` | A flag in the view. |
-
-2. **Several shards, still inline.** Make `shard` a vector, and steer by the class of [wire format 7](wire-7.md). Run the simulator's search, the fuzzer and the tests with four. The traps:
-   - `has_rival` sees only its own shard's sets. Two versions whose sets have different numbers both enter, so the core must act on the result of `look_for_conflict`, which it now ignores for `Unknown`.
-     Until it has, a leader can fill each shard with one version. `has_slot` is per shard too, which only sends more first sets to the core.
-   - **These are bounds of the whole node,** and each shard now has its own: `Inflow`, `RecipientBudgets`, the stripes' `FairBudget`s and `Gate`, `MAX_WAITING`, the parked places, the slabs' `LEAST_BYTES`, and `MOST_QUICK_SEARCHES`.
-     Dividing a *rate* among shards is wrong, since a batch of 16 sets goes to one shard. Share those, and divide only the memory.
-   - `SHREDS_BETWEEN_COMPARISONS` counts in each shard, so up to that many more shreds for each further shard go under a forked map (R4).
-   - `relay_rebuilt` and the default map need a shred of that slot to have come down a tree *at that shard*. `vets_until` is each shard's, so a forger costs one failed rebuild at each.
-   - `Purge`, `Empty`, `Forget`, `MapKnown` and `ForgetPeer` go to all shards. The others go by their set. `ask_for_maps` would ask once for each shard.
-   - A stripes' run joins several lanes, and would be cut by class. Measure that with 16 lanes before choosing classes by lane.
-3. **Threads and sockets.** `Core` becomes two queues. Merge that mending first, and make the delay a setting of the simulator. The traps:
-   - Only `Referred` may be dropped when its queue is full, and then by count. Evidence needs a place of its own. Take the filter against floods over from the readers, and refer a forger's packets only within its budget.
-   - The orders are in two queues, the table's and the core's, and a `Take` waits behind later orders inside the shard. That is harmless inline. Merge them first.
-   - `refer` flushes all progress before each message, which only keeps the records identical. Drop that, and flush on the beat.
-   - Repair judges a set by its last report, so it must allow for the delay, or it will ask for shreds that have come. The same goes for the echo, where it would draw laps.
-   - A slot's first shreds may be relayed before the core has timed the slot by them, and before it has made a seat for an epoch that is not near the running one.
-4. **Delete jobs,** once threads of shards beat them: `job.rs`, `header_checks.rs`, `Stage::Rebuilding` on both sides, `begin_wait`, `takes_job`, and the workers in `node` and `sim`. Then the readers and the send threads.
-5. **Repair in the shards.** Each answer now crosses to the core and back, so catching up cannot pass the core's rate. Put the open requests in the view, and sum `Received` by set and sender. A follower's feed needs the same.
-6. **Lead through the shards.** `Work::Code` is the last job, and `Adopt` can carry the coded set.

@@ -4,8 +4,6 @@ Apply each with `git apply --3way`.
 
 | patch | what it is | why it waits |
 | --- | --- | --- |
-| `late-reports.patch` | An experiment in which the core hears each report of [the shard](../shards.md) 2 ms late. | It only measures. The simulator should gain such a delay as a setting. |
-| `seen-at-admission.patch` | Enters a set in the table as soon as the core has let it in. Shards on threads need that. | Its records have not been compared with those of the present code. |
 | `publish-names-its-cause.patch` | A `Publish` at a node that is not ready names the true cause, and not always the root (bug 2035). | It does so by a new error, which would break a program that retries on `PublishError::NotReady`. |
 | `standing-maps.patch` | A relay map that stands for up to four slots of one leader. | [It lost](../standing-maps.md): it saves a tenth of a leader's time at best, and nothing by default. |
 | `end-the-turn.patch` | A leader ends its turn after each batch of direct sets, so that those leave while the next is coded. | [Its gain was not measured](../price-of-a-hop.md). |
