@@ -88,6 +88,11 @@ faulting fresh memory in, and the rest in signing and in making each shred. The 
 **Catching up is not limited by the stores.** At 190 MB/s the asker's packet thread was 90% busy, its write thread 16%, and each of three servers' serve threads 13%. One server would reach a whole core near 480 MB/s,
 of which coding and hashing the sets again are 30%, and sleeping and waking 20%.
 
+## One block for each try
+
+Under a limit of 100 kB, catching up on 500 tiny blocks came to take 12.5 s where its test allows 10. It passed with the changes above on the old wire. A trace showed one block every 26 ms, which is the ledger's rest after
+a set is put off: the archiver had made room within 2 ms. [Folding](folding.md#what-failed) had met the same cycle, and probably only moved away from it. The ledger now tries again after 5 ms if the store has just taken a set.
+
 ## A test that changed
 
 `a_tiny_block_of_a_slow_chain_takes_under_ten_kilobytes_and_an_empty_view_under_one` measured the views by the growth of the folder, which now shrinks, since they fit in what was allocated ahead. It counts their written pages.

@@ -27,6 +27,10 @@ const LEAST_BYTES: usize = 16 << 10;
 /// Sets that were put off are offered again after this long.
 const RETRY: Duration = ms(25);
 
+/// The same if the store has taken others since the last try. Those have set its archiver going, and under a small limit
+/// each try may find room for only one set.
+const RETRY_AFTER_PROGRESS: Duration = ms(5);
+
 /// Where a set's slot is. A store may put off history for as long as its archive is down, so each kind has its own
 /// bound.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -99,6 +103,8 @@ pub struct BulkQueue {
     /// How many bytes of both kinds the store has.
     handed_bytes: usize,
     retry_at: Option<Time>,
+    /// Whether the store has taken a set since that was last set.
+    has_progressed: bool,
     /// Whether the store has last put off a set because its archive fails.
     pub is_stuck: bool,
 }
@@ -142,6 +148,7 @@ impl BulkQueue {
 
     /// Notes that the store has written a set, or has failed to.
     pub fn finish(&mut self, out: &mut Actions, set: &Set) {
+        self.has_progressed = true;
         self.take_back(set);
         self.hand_over(out);
     }
@@ -152,7 +159,13 @@ impl BulkQueue {
         if self.age_of(&set).is_none() {
             self.insert(Age::of(forks, set.header().slot), set);
         }
-        self.retry_at.get_or_insert(now + RETRY);
+        self.retry_at.get_or_insert_with(|| {
+            now + if std::mem::take(&mut self.has_progressed) {
+                RETRY_AFTER_PROGRESS
+            } else {
+                RETRY
+            }
+        });
     }
 
     fn age_of(&self, set: &Set) -> Option<Age> {
