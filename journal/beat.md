@@ -1,6 +1,6 @@
 # A busy node works on a beat
 
-**A block of 2 kB costs about three quarters of what it did, and the aim was a third.** This page has the rule, what each step gained alone, and where the rest goes.
+**A block of 2 kB costs 0.61 to 0.65 of what it did, and the aim was a third.** This page has the rule, what each step gained alone, and where the rest goes.
 
 ## The problem
 
@@ -41,6 +41,7 @@ Calls end a rest, since a client that makes them one after another would get 200
 | a signature's table entries are fetched first | 51 to 39 µs | |
 | a subscriber is woken once in a turn | 90 to 74 µs, and 2.2 sleeps of the API's thread to 1.6 | |
 | [shared commits](store.md), with wire format 7 | 0.90, 0.89 | 8 to 5 |
+| all of it, with [less control traffic](control-traffic.md), against `cc66ecaa`, both release builds | 0.62, 0.61, 0.65, 0.64 | 14 to 4 |
 
 For 250 kB the beat took the send threads from 800 to 460 µs, since a run now has the shreds of several blocks. That gain was absent while a heavy load still cut the beat to a third, so only a short beat is cut.
 The protocol used to send after each batch of 64 datagrams, and then hold the turn's other shreds for the relay's pause. They would have waited a whole beat, so now only the turn's tick sends.
@@ -54,6 +55,8 @@ A small block is now read as it is found. If its epoch lists its leader, nothing
 
 - **Making feeds wait for the beat.** A feed may run only 1.1 ms ahead of its link, and makes up for no lateness. The followers' median wait went from 242 to 856 ms in the simulator, which caught it because it shares the rule.
 - **Making the results of writes wait for every beat.** With few blocks that saves nothing, and took the median wait of a crowded `one-city` from 8 to 15 ms.
+- **A follower's margin.** With feeds mended, one follower behind three withholders still waited 3.2 s, where 2.7 s had passed the test. Six seeds showed no shift, so the margin had been luck.
+  Asking a known withholder for repair only after the others passes both tests. A stricter form of that took the mean p99 of eight seeds from 1,680 to 1,560 ms. The margin is still thin.
 - **Huge pages** for the code and the heap, against misses of the TLB: 784 and 793, 843 and 840, 763 and 764, 777 and 779 µs. The host's own pages may be small.
 - **A beat of 10 ms** costs 0.75 and 0.76 as much as one of 5. But a block is then complete 21 ms after its last packet, and not 10, and each hop takes 3 ms more. That is beyond the 20 ms that a p99 may rise. `turn_us = 10000` gives it.
 - **A queue of deadlines for repair.** A place leaves it when it is settled, and must come back after a void, a damaged block, a new epoch, a step of the clock or a false start. One missed case would stop its repair.
@@ -61,7 +64,7 @@ A small block is now read as it is found. If its epoch lists its leader, nothing
 
 ## Where the rest goes
 
-These are µs for a block of 2 kB, from `perf` with call graphs on an optimised debug build, scaled to its 730 µs. A release build takes about a tenth less.
+These are µs for a block of 2 kB, from `perf` with call graphs on an optimised debug build, scaled to its 730 µs. A release build takes about a tenth less. Control traffic and the judge have become cheaper since.
 
 | | µs |
 | --- | --- |
@@ -81,9 +84,19 @@ That is why a third of the turns did not cost a third as much: every turn now ru
 
 Some scans are left. A status walks the slots in memory 40 times a second, the verdicts on the latest 128 waves are walked for each block, readiness looks at every lane for each rooted block, and a leader visits each of its slots of the last 2.5 s at every tick. Together they are about 45 µs.
 
+At 250 kB, of 2,180 µs the packet thread takes 1,090, the send threads 390, the receive thread 280 with 4.6 sleeps, the write thread 235, workers 87 and the API 76. No call graph was taken there, nor at 20 kB.
+
+## One city
+
+Among six processes a small block took 1.5 ms from the client's call until it was sent, which includes gRPC and the leader's record, and 1.3 ms more until it was complete elsewhere, of which 0.5 are the path.
+Among 16 on 8 cores the two were 2.9 and 2.6 ms, so the rest is waiting for cores. The beat there is under 0.1 ms, and that takes a third to a half more processor time than turns of 8 ms did.
+The launcher had also rounded each packet's 0.5 ms up to whole milliseconds, at both ends.
+
+**Not run:** `one-city` and the 120 processes of `many-small` on 32 quiet cores, and `thousand` with 1 MB.
+
 ## A quiet node
 
-Among 16 nodes with a block of 2 kB every 400 ms, a node is woken about 40 times in a slot: 12 times by timers, and 25 by statuses, probes and fingerprints. At about 85 µs each that is the whole cost, and the aim of 1.5 ms allows 18.
+Among 16 nodes with a block of 2 kB every 400 ms, a node is woken about 40 times in a slot: 12 times by timers, and 25 by statuses, probes and fingerprints. That is from the simulator, before control traffic was cut. At 85 µs each it would be the whole cost, which was not measured again, and the aim of 1.5 ms allows 18.
 The beat cannot help, since a quiet node cannot know that a packet is not a block without waking. That needs fewer control packets, or a port of their own.
 
 ## Blocks of 8 MB

@@ -16,3 +16,5 @@ The leader makes one pass. Repair starts above each lane's root, and leaves out 
 ## Tests
 
 `repair_looks_at_no_lane_without_a_leader_and_at_nothing_below_a_root` counts the places that are looked at. The leader's part changes no behaviour, and has no test of its own.
+
+Among four processes in slots of 10 ms, a block took 1.83 and 1.85 ms at `cc66ecaa`, and 1.12 and 1.23 afterwards, with other savings too. The case of 256 lanes was not timed again.
