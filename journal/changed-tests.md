@@ -243,3 +243,33 @@ That of a small block declares links of 1 Gbit/s, which is what an undeclared li
 Seed 8659935487 failed at `9739ceb6` with "begins its chain elsewhere than at its start". A late joiner lost the end of its only segment, and was recovered with a root in one lane and no start in the others.
 A second `start_from_cut` was then a root for those lanes, as [the page on lanes](../docs/lanes.md) says, and they were fetched from genesis. The model still took them to await a start, since they had once been given one.
 It now notes that a ruined log has lost them, and then requires genesis. The seed passed with only that change. Its story differs on wire format 7, so it has no test.
+A second reader accepted it. The model already let a ruined log lose a start, and now only follows that through. Both rest on `is_log_ruined`, which stays set for the rest of a story.
+
+## Wire format 7, the beat and shards
+
+A model that wrote none of them read the changes from `706a8ff4` to `ac70d9de`, and ran only the explorer. No limit on durability, proofs or replays had moved.
+
+| weaker | what was lost | remedy |
+| --- | --- | --- |
+| the set-up of `unproved_versions` | It turned bare shreds off for three cases, of which one needed that. | Only that one turns them off. |
+| the test kit's `Net` | A datagram too long for its own sender was dropped as if lost, where an assertion had failed. | Assert it again. |
+| the script of a peer in `guests_and_archive` | It skipped a malformed datagram. | Fail on it again. |
+| the audit's probe | It read only the first 8 bytes of the answer. | Check the length too. |
+| the outsider's flood in scenarios | It spoils the head's tag, so no shred of it is hashed. The audit's flood does alter recorded datagrams, and is as dear as before. | Open: keep the head, and alter the shred. |
+
+| changed with the design | verdict |
+| --- | --- |
+| `relaying`, `standalone::versions_meet_…` | They expect fingerprints, and two messages for four. They demand the same 20 proofs in the same second. |
+| the wishes of `stripes` | Both bounds are halved, as the rate is. The upper one is stricter. |
+| narrow hops and paths, the doctor, `paths::check` | The hop that must be reported is now under the least size. The old ones must be fitted, in new tests. The 2,000 trials and their bounds stay. |
+| the audit's narrow route | Nothing is fragmented now. That a path widens again is tested only in virtual time, and FragFails only where all MTUs are equal. |
+| lengths of votes, the seam's `Seen`, the fuzzer's longest datagram | They follow the format. |
+
+| as strict | why |
+| --- | --- |
+| `a_restarted_node_takes_no_recorded_answer_…` | Every replay must be refused, now in each round and not only in sum. The count that was one too high was not traced; a receipt for an earlier process does count as unsolicited. |
+| the explorer's seeds with forgetting, 8 of each kind for 6 | No story had failed. The old seeds stay, and the floor of 200 reads only guards against an empty test. Over 54 seeds, forgettings fell from 531 to 444 and such reads from 637 to 500. That was not traced, and groups of six seeds range from 6 to 171 reads. |
+| the forgeries of `hostile`, `bare_shreds`, `formats` and the audit's stranger | The same bits are flipped. The stranger now has a valid head, which is harder. |
+| the flood of votes, the transport under loss, the replayer | They have the same counts and rates. |
+| `folding`, `trust`, the checker, the overload cases | The first has the same limits, on written bytes. The second ends the turn before it looks. The others only gain figures and cases. |
+| the tests of 1741, 2210 and 2240 | They have lost their marks. |
