@@ -157,7 +157,8 @@ def test_requests_are_answered_once_if_fresh_and_at_the_listed_address(make_clus
     for nonce in now - 40 * 10**9, now + 40 * 10**9, now, now, now:
         rogue.say(0, wire.ASK_SHREDS, nonce, three)
     wait_for(lambda: len(answers()) >= 3, "three shreds")
-    assert ask(wire.PROBE, wire.probe(wire.u64(77)), wire.ALIVE)[:8] == wire.u64(77)
+    alive = ask(wire.PROBE, wire.probe(wire.u64(77)), wire.ALIVE)
+    assert alive[:8] == wire.u64(77) and len(alive) == len(wire.alive(wire.u64(77)))
     time.sleep(0.5)
     assert len(answers()) == 3 and set(answers()) <= set(tail) - {tail[0], tail[2]}
 

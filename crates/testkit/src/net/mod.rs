@@ -473,6 +473,7 @@ impl Net {
         for train in self.nodes[from].protocol.link_mut().packed() {
             let Some(to) = self.receiver(from, train.to) else { continue };
             for datagram in train {
+                assert!(datagram.wire_len() <= size_at_mtu(self.mtu(from), true));
                 self.fly(from, to, datagram.to_bytes());
                 self.datagrams.iter_mut().for_each(|all| all.push((from, to, datagram.clone())));
             }
