@@ -11,7 +11,7 @@ use crate::envelope::layout::{Laid, Load, Piece};
 use crate::wire::class::Class;
 use crate::wire::datagram::{Datagram, Frame, Head};
 use crate::wire::message::Batching;
-use crate::wire::packet::Body;
+use crate::wire::packet::{Body, Route};
 
 /// The order in which datagrams should leave if they have to queue.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
@@ -63,9 +63,13 @@ impl Train {
     }
 
     /// The class from whose port it should leave (W2). A receiver with one shard gets everything from the listed port, which is
-    /// that of the first class.
+    /// that of the first class. So do answers to requests, which must pass a firewall that admits only listed ports.
     pub fn source(&self) -> Class {
-        if self.is_steered && self.class() != Class::MESSAGES { self.class() } else { Class::FIRST }
+        let is_answer = |body: &Body| matches!(body, Body::Shred(Route::Repair, _));
+        match self.is_steered && self.class() != Class::MESSAGES && !self.bodies().any(is_answer) {
+            true => self.class(),
+            false => Class::FIRST,
+        }
     }
 
     /// The length of its first datagram.

@@ -103,8 +103,8 @@ impl Pile {
 #[derive(Default)]
 pub(super) struct OpenPile {
     pub(super) pile: Pile,
-    /// The latest batch for each peer, length, kind and class. Only what a hook has held back comes in pieces.
-    latest: FxHashMap<(Destination, usize, Batching, Class), usize>,
+    /// The latest batch for each peer, length, kind, class and source. Only what a hook has held back comes in pieces.
+    latest: FxHashMap<(Destination, usize, Batching, [Class; 2]), usize>,
 }
 
 impl OpenPile {
@@ -117,7 +117,7 @@ impl OpenPile {
         };
         entries.push((entry, None));
         let latest =
-            self.latest.entry((to, datagram_len, batching, class)).or_insert(batches.len());
+            self.latest.entry((to, datagram_len, batching, [class, source])).or_insert(batches.len());
         let has_room = |batch: &&mut Batch| {
             batch.datagrams + datagrams <= GsoBatch::MAX_DATAGRAMS
                 && batch.bytes + bytes <= Train::MAX_BYTES
