@@ -116,8 +116,10 @@ impl OpenPile {
             Datagrams::Raw(_) => (Batching::IfSound, Class::MESSAGES, Class::FIRST),
         };
         entries.push((entry, None));
-        let latest =
-            self.latest.entry((to, datagram_len, batching, [class, source])).or_insert(batches.len());
+        let latest = self
+            .latest
+            .entry((to, datagram_len, batching, [class, source]))
+            .or_insert(batches.len());
         let has_room = |batch: &&mut Batch| {
             batch.datagrams + datagrams <= GsoBatch::MAX_DATAGRAMS
                 && batch.bytes + bytes <= Train::MAX_BYTES
