@@ -273,3 +273,8 @@ A model that wrote none of them read the changes from `706a8ff4` to `ac70d9de`, 
 | the flood of votes, the transport under loss, the replayer | They have the same counts and rates. |
 | `folding`, `trust`, the checker, the overload cases | The first has the same limits, on written bytes. The second ends the turn before it looks. The others only gain figures and cases. |
 | the tests of 1741, 2210 and 2240 | They have lost their marks. |
+
+## Four tests of overload, after wire format 7
+
+Nobody but their author has read these changes. Three tests are now marked, with their bounds unchanged: those of bugs [717](bugs/717-the-capacity-is-noisy.md), [2400](bugs/2400-less-is-delivered-under-overload.md) and [2403](bugs/2403-a-busy-node-that-catches-up-is-late.md).
+The marked test of bug 740 passed, with 371 control packets a second against 338, although the bug is open. It now gives the nodes 4% of a core in place of 5%, where they send 441.

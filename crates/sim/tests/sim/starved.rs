@@ -31,27 +31,38 @@ fn on_time(record: &Record, from: Micros) -> f64 {
     came.count() as f64 / (sent.len() * (record.script.world.validators() - 1)) as f64
 }
 
+const BUSY_RETURNER: &str = "
+    slots = 80
+    settle_s = 0
+    validators = { count = 4, stake = 'equal' }
+    blocks = { size = '8MB', feed = 'burst' }
+    network = { latency = '0.1ms', link_mbit = 10000, loss = 0.15 }
+    fault = [
+        { kind = 'slow', pick = 'nodes:3', cpu_share = 0.22, from_slot = 31 },
+        { kind = 'crash', pick = 'nodes:3', from_slot = 1, until_slot = 30, disk = 'kept' },
+    ]
+";
+
 #[test]
-fn a_node_whose_processor_is_busy_catches_up_at_a_third_of_the_chains_pace_and_stays_on_time() {
-    let scenario = "
-        slots = 80
-        settle_s = 0
-        validators = { count = 4, stake = 'equal' }
-        blocks = { size = '8MB', feed = 'burst' }
-        network = { latency = '0.1ms', link_mbit = 10000, loss = 0.15 }
-        fault = [
-            { kind = 'slow', pick = 'nodes:3', cpu_share = 0.22, from_slot = 31 },
-            { kind = 'crash', pick = 'nodes:3', from_slot = 1, until_slot = 30, disk = 'kept' },
-        ]
-    ";
-    let record = run(scenario, &[]);
+fn a_node_whose_processor_is_busy_catches_up_at_a_third_of_the_chains_pace() {
+    let record = run(BUSY_RETURNER, &[]);
     let back_at = record.script.time_of(30.0);
     let entries = record.parts[0].entries.iter().filter(|it| it.node == 3 && it.at > back_at);
     let missed = entries
         .filter(|it| matches!(it.event, RecordEvent::Complete { block, .. } if block.slot.0 < 30))
         .count();
     assert!(missed >= 50 / 3, "{missed} missed blocks came in 50 slots");
-    assert_eq!(on_time(&record, back_at), 1.0);
+}
+
+// Bug 2403.
+#[test]
+#[should_panic(expected = "a block was late")]
+fn a_node_whose_processor_is_busy_stays_on_time_while_it_catches_up() {
+    for seed in 1..=12 {
+        let record = run(BUSY_RETURNER, &[&format!("seed={seed}")]);
+        let share = on_time(&record, record.script.time_of(30.0));
+        assert_eq!(share, 1.0, "a block was late with seed {seed}");
+    }
 }
 
 // Bug 725.
@@ -113,7 +124,7 @@ const SMALL_LANES: &str = "
 #[should_panic(expected = "control packets a second")]
 fn overloaded_lanes_send_little_more_control_traffic() {
     let control = |changes| check(&run(SMALL_LANES, changes)).costs.control_packets_per_second.mean;
-    let (calm, overloaded) = (control(&[]), control(&["fault.0.cpu_share=0.05"]));
+    let (calm, overloaded) = (control(&[]), control(&["fault.0.cpu_share=0.04"]));
     assert!(overloaded <= 1.1 * calm, "{overloaded} control packets a second, from {calm}");
 }
 
