@@ -1,6 +1,6 @@
 # Several shards, each with a thread and a socket
 
-**One node now carries 320 MB/s on 4 cores and 600 on 8, on a processor without AVX-512. The aims of 200, 600 and 1,100 on 1, 4 and 8 cores are missed.**
+**One node now carries about 320 MB/s on 4 cores and 600 on 8, where `cc66ecaa` carries 200 and 250. The aims of 200, 600 and 1,100 on 1, 4 and 8 cores are missed.**
 [The seam](shards.md) between a shard and the core came first. This page has how several shards run, what that gains, and what is left.
 
 ## The design
@@ -47,6 +47,10 @@ relays 2.8 copies, stores every block, and serves each by gRPC. *Whole* blocks a
 | 8 | 320, whole, without GRO | all blocks, but 1,584 packets not relayed, and the benchmark was late | 108; 90; 5.4 | 4.9, 52 |
 | 8 | 800, whole | the shards kept up but for 44 packets, and the disk did not | 69; 57; 3.7 | 4.7, 56 |
 | 12 | 1,100, whole, to memory | failed: the write thread takes 9.8 ms for a block | 95; 74; 3.9 | 31, 300 |
+
+[Later trials](../docs/benchmarks.md#several-shards), alternating with `cc66ecaa`, held 600 three more times, and 320 once in two.
+With 4 shards, the node of most stake costs a quarter less at 20 MB/s. But its p99 of relaying rose from 5 to 24 ms: one shard sends all of a batch, which eight send threads had shared.
+The benchmark gives it those shards from the start. By `demand.rs`, a running node would take them only from about 35 copies on, and this one relays 20.
 
 | each change by itself | before | after |
 | --- | --- | --- |
