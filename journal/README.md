@@ -32,7 +32,7 @@ The [glossary](../docs/glossary.md) explains the terms. Older pages say *view* f
 | [consensus-slots](consensus-slots.md) | How can an engine open slots at its own pace, and what replaces each job of the clock? |
 | [keys](keys.md) | How can the signing key be slow, remote or down, and what does a second key have to be bound to? |
 | [clock-steps](clock-steps.md) | How does a node carry on when its wall clock steps? |
-| [wire-7](wire-7.md) | What is the next wire format, byte by byte, and which other envelopes lost? |
+| [wire-7](wire-7.md) | Why is the envelope as it is, and what does it cost and gain? |
 | [beat](beat.md) | What does a small block cost, and how does the beat choose its length? |
 | [commits](commits.md) | Where does the store's time for a block go? |
 | [control-traffic](control-traffic.md) | How few packets can a node spend on anything but shreds? |
@@ -94,7 +94,8 @@ The [glossary](../docs/glossary.md) explains the terms. Older pages say *view* f
 | [signature-checks](signature-checks.md) | How are a busy leader's signatures checked in half the time? |
 | [io-threads](io-threads.md) | Which threads read and send, when do they wake, and why is there no AF_XDP? |
 | [jobs](jobs.md) | What leaves the packet thread under load, and why is it still the limit? |
-| [shards](shards.md) | Where is the seam between the bytes and the decisions, and what remains to be built? |
+| [shards](shards.md) | Where is the seam between the bytes and the decisions? |
+| [shard-threads](shard-threads.md) | How do several shards run, what do they gain, and what remains to be built? |
 | [forgetting-history](forgetting-history.md) | Can a node keep its disk level without an archive? |
 | [runs](runs.md) | How do several shreds reach a peer in one send? |
 | [small-blocks](small-blocks.md) | When does a block take one hop, and what does one of 2 kB cost? |
