@@ -96,6 +96,7 @@ pub(super) struct Round<'a> {
     /// The wanted blocks, and the places and sets that all passes have visited.
     visited: usize,
     pass: Pass,
+    has_live_pass: bool,
     /// The doubtful blocks, in their order.
     doubtful: Vec<Want>,
     /// The overdue places of which no shred has come, as far as this pass has got.
@@ -126,6 +127,7 @@ impl<'a> Round<'a> {
             steps: steps_per_round(timing.env),
             visited: plan.wants.len(),
             pass: Pass::Live,
+            has_live_pass: plan.wants.iter().any(|want| want.class == Class::Bulk),
             doubtful: Vec::new(),
             unseen: Vec::new(),
             held_back: false,
@@ -137,7 +139,7 @@ impl<'a> Round<'a> {
     pub(super) fn run(mut self) -> Summary {
         let wants = self.plan.wants.iter();
         self.doubtful = self.line_up_doubtful();
-        if wants.clone().any(|want| want.class == Class::Bulk) {
+        if self.has_live_pass {
             self.named();
             self.unnamed();
         }
@@ -217,8 +219,12 @@ impl<'a> Round<'a> {
     fn doubtful_within_share(&mut self) {
         let (now, mut doubtful) = (self.env.now, std::mem::take(&mut self.doubtful));
         doubtful.retain(|want| {
-            let goes =
-                self.requests.pace.has_room_for_doubtful(now) && self.takes(want.class, true);
+            // A live block has had its half of the pace, and must not go ahead in the other half too.
+            let has_had_its_share =
+                self.has_live_pass && self.pass == Pass::Common && want.class == Class::Live;
+            let goes = self.requests.pace.has_room_for_doubtful(now)
+                && self.takes(want.class, true)
+                && !has_had_its_share;
             if goes {
                 let before = self.requests.pace.backlog(now);
                 self.block(want);
