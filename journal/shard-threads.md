@@ -1,6 +1,6 @@
 # Several shards, each with a thread and a socket
 
-**One node now carries about 320 MB/s on 4 cores and 600 on 8, where `cc66ecaa` carries 200 and 250. The aims of 200, 600 and 1,100 on 1, 4 and 8 cores are missed.**
+**In trials of seconds, one node now carries about 320 MB/s on 4 cores and 600 on 8, where `cc66ecaa` carries 200 and 250. No trial of a minute has held. The aims of 200, 600 and 1,100 on 1, 4 and 8 cores are missed.**
 [The seam](shards.md) between a shard and the core came first. This page has how several shards run, what that gains, and what is left.
 
 ## The design
@@ -59,6 +59,21 @@ The benchmark gives it those shards from the start. By `demand.rs`, a running no
 | An arena of glibc for each thread, at 600 MB/s on 8 cores | every block lost, with a quarter of the shards' time in the scheduler | 6 lost, all at the cold start |
 
 The rise of the rate, and 32 MiB of room for the disk for each shard, came together and took those 6 to none.
+
+## No trial of a minute has held
+
+Each ran once, at `cced5d6b`. The machine's processors waited for their host for 8 to 37 s in a run, where it had been under 1 s. The trial of 320 MB/s had a quiet host, so contention does not explain all.
+
+| cores | MB/s | outcome |
+| --- | --- | --- |
+| 4 | 250 | 3 blocks lost, the first at 16.2 s |
+| 4 | 320 | 1 block lost, at 2.5 s |
+| 8 | 500 | 2 blocks lost, the first at 11.8 s |
+| 8 | 600 | 5 blocks lost, the first at 2.1 s |
+| 8 | 600 in 16 lanes | sets went unstored at 6.5 s |
+| 4; 8 | 400 in 16 lanes; 700, whole | both failed |
+
+In the first four, sockets of 4 MB overflowed, and the benchmark's peers repair nothing. Next, run these on a quiet host, and with larger buffers.
 
 ## Where the rest goes
 
