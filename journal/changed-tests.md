@@ -278,3 +278,7 @@ A model that wrote none of them read the changes from `706a8ff4` to `ac70d9de`, 
 
 Nobody but their author has read these changes. Three tests are now marked, with their bounds unchanged: those of bugs [717](bugs/717-the-capacity-is-noisy.md), [2400](bugs/2400-less-is-delivered-under-overload.md) and [2403](bugs/2403-a-busy-node-that-catches-up-is-late.md).
 The marked test of bug 740 passed, with 371 control packets a second against 338, although the bug is open. It now gives the nodes 4% of a core in place of 5%, where they send 441.
+
+The same reader then read on to `86f3a5cc`. Three fault tests that passed at `706a8ff4` had become marked tests of open bugs: 2400 and 717 in `congestion`, and 2403 in `starved`.
+Their bounds stay, and two have more seeds. But the system was not fixed, and a marked test passes however bad things get, so these no longer guard against a collapse at four times the load, or against a busy node whose blocks are all late.
+The marked test of 740 has less processor time, 0.04 for 0.05, so that it still fails. Nothing keeps the old case.
