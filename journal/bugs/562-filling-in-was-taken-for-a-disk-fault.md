@@ -20,3 +20,5 @@ fails at random. None of 160 seeds stalled or failed a write. Reading the queue 
 
 **Since then.** `Error::DiskFault` has the error of the write that began the fault, so another report could be traced. The explorer now fails any disk fault that its disk has not caused, which is this bug's symptom.
 It has shown none in 1,850 seeds of a study and about 10,000 more. A wanted 20,000 has not been reached. The real run's folder was in memory on a busy machine, and may truly have been full.
+
+About 7,300 further seeds at `9739ceb6`, half of them with lanes, showed no such fault either. Three failed in other ways, each by a gap in the model.
