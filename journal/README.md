@@ -33,6 +33,7 @@ The [glossary](../docs/glossary.md) explains the terms. Older pages say *view* f
 | [keys](keys.md) | How can the signing key be slow, remote or down, and what does a second key have to be bound to? |
 | [clock-steps](clock-steps.md) | How does a node carry on when its wall clock steps? |
 | [wire-7](wire-7.md) | Why is the envelope as it is, and what does it cost and gain? |
+| [breaking-wire-7](breaking-wire-7.md) | What broke, and what held, when the new wire, the beat, shared commits and shards were tried on real processes? |
 | [beat](beat.md) | What does a small block cost, and how does the beat choose its length? |
 | [commits](commits.md) | Where does the store's time for a block go? |
 | [control-traffic](control-traffic.md) | How few packets can a node spend on anything but shreds? |
