@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use kestrel_scenario::record::{Counters, Record, RecordEvent};
+use kestrel_scenario::record::{Counters, MachineTime, Record, RecordEvent, Stages};
 use kestrel_scenario::scenario::FaultKind;
 use kestrel_scenario::script::{RESTART_TIME, Script, ScriptedFault, ScriptedSlot};
 use kestrel_scenario::time::{MILLI, Micros, NEVER, Span};
@@ -27,6 +27,7 @@ pub(crate) struct History<'a> {
     pub entries: Vec<(Micros, &'a RecordEvent)>,
     pub touches: Vec<Touch>,
     pub counters: Counters,
+    pub machine: Option<&'a MachineTime>,
     slots: BTreeMap<Slot, SlotEvents>,
 }
 
@@ -65,6 +66,7 @@ pub(crate) struct Completion {
     pub block: BlockRef,
     pub repaired: bool,
     pub later_wave: bool,
+    pub stages: Option<Stages>,
 }
 
 impl<'a> Run<'a> {
@@ -136,9 +138,15 @@ impl History<'_> {
                     in_slot.first_wave = Some((shreds_per_set, zone_sizes.clone()));
                     continue;
                 }
-                RecordEvent::Complete { block, repaired, later_wave, .. } => {
+                RecordEvent::Complete { block, repaired, later_wave, stages, .. } => {
                     let in_slot = self.slots.entry(block.slot).or_default();
-                    in_slot.completions.push(Completion { at, block, repaired, later_wave });
+                    in_slot.completions.push(Completion {
+                        at,
+                        block,
+                        repaired,
+                        later_wave,
+                        stages,
+                    });
                     continue;
                 }
                 RecordEvent::Connected { block } => {
@@ -147,6 +155,10 @@ impl History<'_> {
                 }
                 RecordEvent::Counters(ref counters) => {
                     self.counters += counters;
+                    continue;
+                }
+                RecordEvent::Machine(ref time) => {
+                    self.machine = Some(time);
                     continue;
                 }
                 _ => continue,

@@ -85,6 +85,7 @@ impl Actor<'_> {
                 signer,
                 repaired: false,
                 later_wave: false,
+                stages: None,
             },
         );
         self.note(at, RecordEvent::Connected { block });

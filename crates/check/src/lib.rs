@@ -17,8 +17,10 @@ pub mod html;
 #[cfg(test)]
 mod ideal;
 mod integrity;
+mod machines;
 mod overload;
 mod pairs;
+mod phases;
 pub mod report;
 pub mod sweep;
 #[cfg(test)]
@@ -105,6 +107,7 @@ pub fn check(record: &Record) -> Report {
         equivocations,
         followers: pairs::followers(&run, &blocks),
         costs: costs::measure(&run),
+        breakdown: phases::breakdown(&run, &blocks),
         slowed_nodes: overload::slowed_nodes(&run),
         capacity_bytes_per_second: overload::capacity(&run),
         worst_lane: slowest(&per_lane),

@@ -1,7 +1,7 @@
 //! Finds the *pairs* that a run is measured on. A pair is one block of an honest, working leader,
 //! and one other node that no fault touched while the block was on its way.
 
-use kestrel_scenario::record::RecordEvent;
+use kestrel_scenario::record::{RecordEvent, Stages};
 use kestrel_scenario::scenario::FaultKind;
 use kestrel_scenario::script::{ANSWER_TIME, ON_TIME, Script, ScriptedSlot};
 use kestrel_scenario::time::{self, Micros, NEVER, Span};
@@ -45,6 +45,7 @@ pub(crate) struct Pair {
     pub repaired: bool,
     pub later_wave: bool,
     pub reported_missing: bool,
+    pub stages: Option<Stages>,
 }
 
 impl Pair {
@@ -100,6 +101,7 @@ fn measure_block<'a>(run: &Run, slot: &'a ScriptedSlot) -> Option<Measured<'a>> 
                 floor: direct + backlog,
                 repaired: done.is_some_and(|done| done.repaired),
                 later_wave: done.is_some_and(|done| done.later_wave),
+                stages: done.and_then(|done| done.stages),
                 reported_missing: history.in_slot(slot.slot).missing.is_some_and(|at| {
                     done.is_none_or(|done| {
                         at < done.at || !has_forgotten(script, history, done, at)

@@ -292,6 +292,7 @@ mod integrity {
                     signer,
                     repaired: false,
                     later_wave: false,
+                    stages: None,
                 },
             );
             expect(&record, &[Concern::Integrity]);
@@ -817,6 +818,7 @@ mod epochs {
                 signer,
                 repaired: false,
                 later_wave: false,
+                stages: None,
             },
             RecordEvent::Read { block, hash, occasion: ReadReason::Usurped },
             RecordEvent::Status { ready: false, current: false, lane: Lane(0), tip: Some(block) },

@@ -4,6 +4,7 @@
 //! it. `docs/scenarios.md` defines every figure. A figure is `None`, and `null` in JSON, if there
 //! was nothing to measure, or if a percentile falls on a pair that never completed.
 
+mod breakdown;
 mod delivery;
 mod group;
 mod summary;
@@ -17,6 +18,7 @@ use kestrel_scenario::record::Mode;
 use kestrel_shred::{Lane, Slot};
 use serde::Serialize;
 
+pub use self::breakdown::{Breakdown, Machines, Phase, Spread, WaitParts};
 pub use self::delivery::{Delivery, WindowReport};
 pub use self::group::Group;
 
@@ -106,6 +108,9 @@ pub struct Report {
     /// What the run cost.
     #[serde(flatten)]
     pub costs: Costs,
+    /// Real processes only: where the time went.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub breakdown: Option<Breakdown>,
     /// How each node fared under each of its `slow` faults.
     pub slowed_nodes: Vec<SlowedNode>,
     /// How many bytes of blocks a second the leaders' clients were told that the network carries.

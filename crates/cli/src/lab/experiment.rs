@@ -70,12 +70,18 @@ pub struct ReportArgs {
     /// Write the report to this file, as one self-contained web page
     #[arg(long, value_name = "OUT.html")]
     html: Option<PathBuf>,
+    /// Also print where the time went, for a run of real processes
+    #[arg(long)]
+    breakdown: bool,
 }
 
 impl ReportArgs {
     /// Checks the record, prints the summary, and writes the reports that were asked for.
     pub fn judge(&self, record: &Record) -> Outcome {
         let report = kestrel_check::check(record);
+        if let Some(breakdown) = report.breakdown.as_ref().filter(|_| self.breakdown) {
+            confirm!("{breakdown}");
+        }
         confirm!("{report}");
         if let Some(path) = &self.report {
             report.write_json(path).with_context(|| format!("cannot write {}", path.display()))?;

@@ -327,7 +327,7 @@ impl Link {
 
     /// When the datagram arrives, before jitter, or `None` if it is dropped or lost.
     fn travel(&mut self, now: Micros, to: usize, len: usize) -> Option<Micros> {
-        if self.network.script.scenario.network.datagram_bytes().is_some_and(|most| len > most) {
+        if len > self.network.script.scenario.network.datagram_bytes() {
             return None;
         }
         let left = self.egress.pass(now, len, self.network.capacity(self.node, now))?;

@@ -11,6 +11,7 @@
 
 mod file;
 mod node_event;
+mod timings;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -19,6 +20,7 @@ use kestrel_shred::{BlockRef, Lane, PublicKey, Slot};
 use serde::{Deserialize, Serialize};
 
 pub use self::file::{RecordError, Recorder};
+pub use self::timings::{MachineTime, Stages, ThreadTime};
 use crate::digest::Digest;
 use crate::script::Script;
 use crate::time::Micros;
@@ -125,6 +127,8 @@ pub enum RecordEvent {
         repaired: bool,
         #[serde(default)]
         later_wave: bool,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        stages: Option<Stages>,
     },
     /// Event: the block and all its ancestors back to the root are held.
     Connected { block: BlockRef },
@@ -174,6 +178,8 @@ pub enum RecordEvent {
     /// Measurements. All of a node's entries of this kind are added up, whichever host recorded
     /// them.
     Counters(Counters),
+    /// What the node's machine did while the slots ran. A host records this once, for its first node.
+    Machine(Box<MachineTime>),
 }
 
 /// Why a block was read back.

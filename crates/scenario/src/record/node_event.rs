@@ -25,6 +25,7 @@ macro_rules! to_record_event {
                     signer: info.signer,
                     repaired,
                     later_wave,
+                    stages: None,
                 })
             }
             $Event::Equivocation(ref proof) => {

@@ -1,8 +1,8 @@
 //! The stand-in consensus at one node: a client of the node's public API that records every call
 //! and event.
 //!
-//! This client timestamps events as they arrive, and hashes the bytes that it reads back. Nothing
-//! in the record depends on the node's own clock or hashes.
+//! This client timestamps events as they arrive, and hashes the bytes that it reads back. No
+//! verdict depends on the node's own clock or hashes.
 
 use std::collections::BTreeMap;
 use std::error::Error;
@@ -13,7 +13,7 @@ use kestrel_api::client::{Event, Subscription, TimedEvent};
 use kestrel_api::{Client, Code, Status, Target};
 use kestrel_protocol::Time;
 use kestrel_scenario::digest::Digest;
-use kestrel_scenario::record::{Entry, ReadReason, RecordEvent};
+use kestrel_scenario::record::{Entry, ReadReason, RecordEvent, Stages};
 use kestrel_scenario::script::ScriptedFault;
 use kestrel_scenario::time::{MILLI, Micros};
 use kestrel_scenario::to_record_event;
@@ -21,6 +21,7 @@ use kestrel_shred::{BlockRef, Lane, Lanes, Slot};
 use tokio::sync::{RwLock, mpsc, watch};
 use tokio::time::{sleep, timeout};
 
+use super::clock::unix_now;
 use super::run::Run;
 
 /// The pause before something that failed is tried again.
@@ -253,8 +254,14 @@ impl Consensus {
         seen_events: &watch::Sender<SeenEvents>,
         completed: &mpsc::UnboundedSender<BlockRef>,
     ) {
+        // The script bounds this, since an entry stays only for a block that is never completed.
+        let mut in_memory = BTreeMap::new();
         while let Ok(timed) = events.next().await {
+            let measured = self.time_stages(&timed, &mut in_memory);
             let Some(mut event) = to_record_event!(Event, &timed.event) else { continue };
+            if let RecordEvent::Complete { stages, .. } = &mut event {
+                *stages = measured;
+            }
             name_places(&mut event, self.run.script.lanes(), timed.lane.unwrap_or_default());
             let proof = match &timed.event {
                 Event::Equivocation(proof) => Some(proof.to_bytes()),
@@ -274,6 +281,29 @@ impl Consensus {
                 completed.send(block).expect("the reader lasts as long as the listener");
             }
             self.run.record_sender.note(Entry { at, node: self.node, event }, proof);
+        }
+    }
+
+    /// Notes when a block came into the node's memory, and gives its stages once it is complete.
+    fn time_stages(
+        &self,
+        timed: &TimedEvent,
+        in_memory: &mut BTreeMap<BlockRef, Time>,
+    ) -> Option<Stages> {
+        match timed.event {
+            _ if timed.replayed => None,
+            Event::Verified(info) => in_memory.insert(info.block, timed.at).and(None),
+            Event::Complete { info, .. } => {
+                let (script, now) = (&self.run.script, self.run.clock.now());
+                let ahead = script.world.nodes[self.node].clock_skew
+                    + script.clock_step_ms(self.node, now) * MILLI;
+                let micros = |time: Time| (time.0 / 1000) as Micros;
+                Some(Stages {
+                    storing: micros(timed.at) - micros(in_memory.remove(&info.block)?),
+                    telling: unix_now().as_micros() as Micros + ahead - micros(timed.at),
+                })
+            }
+            _ => None,
         }
     }
 

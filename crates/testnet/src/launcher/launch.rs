@@ -23,7 +23,7 @@ use super::progress::Progress;
 use super::record_writer::{Finished, RecordSender, RecordWriter};
 use super::run::Run;
 use super::supervisor::NodeSupervisor;
-use super::{ClusterError, Options, devnet};
+use super::{ClusterError, Options, devnet, machine};
 use crate::process::cores;
 use crate::scratch::Scratch;
 
@@ -182,6 +182,10 @@ impl Cluster {
 
     /// Plays the script to its end, and returns this host's record. The nodes are still running.
     pub fn play(&mut self) -> Result<Record, ClusterError> {
+        let pids = self.supervisors.iter().filter_map(NodeSupervisor::pid).collect();
+        if let Some(first) = self.supervisors.first() {
+            self.runtime.spawn(machine::measure(self.run.clone(), first.node(), pids));
+        }
         self.each(async |mut supervisor| (supervisor.play().await, supervisor))?;
         if self.run.script.world.hosts > 1 {
             // Nodes on other hosts may need this host's nodes for repair until the deadline.

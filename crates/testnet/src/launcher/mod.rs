@@ -10,7 +10,7 @@
 //!   faults wrapped around it.
 //! - `consensus` publishes blocks, sets roots, follows events and reads blocks back, all through
 //!   the public API.
-//! - `record_writer` writes the record, which the checker judges afterwards.
+//! - `record_writer` writes the record, which the checker judges afterwards. `machine` adds what the processors did.
 //!
 //! Launchers on different hosts send each other no commands, because everything follows from the
 //! seed and the time of genesis. They exchange only the probes of `clock`. However a launcher ends,
@@ -23,6 +23,7 @@ mod consensus;
 mod devnet;
 mod disks;
 mod launch;
+mod machine;
 mod node_process;
 mod preflight;
 mod progress;

@@ -70,8 +70,7 @@ pub fn run(folder: &Path, node: usize) -> Result<(), Failure> {
     let mut config = Config::new(cluster, script.test_key(node), layout.data(node));
     config.hook = Some(Box::new(link_hook));
     config.shards = script.scenario.validators.shards.and_then(kestrel_protocol::Width::new);
-    let size = script.scenario.network.datagram_bytes();
-    config.max_datagram_bytes = size.unwrap_or(config.max_datagram_bytes);
+    config.max_datagram_bytes = script.scenario.network.datagram_bytes();
     config.disk = Some(Arc::new(disk::scripted(&script, node, clock)));
     if skew_ms != 0 || script.faults_of(node).next().is_some() {
         let steps = script.clone();
