@@ -2,12 +2,12 @@
 //!
 //! A [`Hook`] sees incoming datagrams before they are parsed, and outgoing packets both before and after they are
 //! packed into datagrams. It may forward, alter, delay or drop each one, and may send packets of its own. It does not
-//! see incoming greetings.
+//! see incoming greetings. If the node has several shards, each of their threads has a [`ShardHook`].
 
 use std::net::SocketAddr;
 
 use bytes::Bytes;
-use kestrel_protocol::{Event, Greeting, Parcel, Time, Train, Transmit, ValidatorIndex};
+use kestrel_protocol::{Event, Greeting, Parcel, Remote, Time, Train, Transmit, ValidatorIndex};
 
 use crate::layers::Layers;
 use crate::net::outbox::{Datagrams, Outbox};
@@ -51,6 +51,14 @@ pub trait Hook: Send {
         false
     }
 
+    /// Makes the hook for one shard's thread. This hook then sees only what the packet thread itself sends and reads.
+    ///
+    /// With `None` it sees everything. The node then keeps to one shard, unless [`shards`](crate::Config::shards) says
+    /// otherwise, and its packet thread reads and sends for them all.
+    fn for_shard(&self) -> Option<Box<dyn ShardHook>> {
+        None
+    }
+
     /// Called for each event, before the node's clients get it.
     fn event(&mut self, _wire: &mut Wire, _event: &Event) {}
 
@@ -61,6 +69,82 @@ pub trait Hook: Send {
     /// When to call [`Self::tick`], in the node's monotonic time.
     fn next_deadline(&self) -> Time {
         Time::NEVER
+    }
+}
+
+/// Intercepts the datagrams of one shard, on its thread. Each method is like that of a [`Hook`].
+pub trait ShardHook: Send {
+    /// Called for the datagrams that the shard wants to send.
+    fn outgoing_train(&mut self, wire: &mut dyn ShardWire, train: Train) {
+        wire.send_train(train);
+    }
+
+    /// Called with each batch of datagrams that arrives for the shard.
+    fn incoming(&mut self, wire: &mut dyn ShardWire, datagrams: &[&[u8]]) {
+        wire.deliver(datagrams);
+    }
+
+    /// Called when [`Self::next_deadline`] has come.
+    fn tick(&mut self, _wire: &mut dyn ShardWire) {}
+
+    /// When to call [`Self::tick`].
+    fn next_deadline(&self) -> Time {
+        Time::NEVER
+    }
+}
+
+/// What a [`ShardHook`] may do. A [`Wire`] does it too, so the same code can serve every thread.
+pub trait ShardWire {
+    /// See [`Wire::now`].
+    fn now(&self) -> Time;
+    /// Puts datagrams on the network.
+    fn send_train(&mut self, train: Train);
+    /// Puts any bytes on the network, as one datagram.
+    fn send_raw(&mut self, to: ValidatorIndex, datagram: Bytes);
+    /// Hands datagrams to the protocol.
+    fn deliver(&mut self, datagrams: &[&[u8]]);
+}
+
+impl ShardWire for Wire<'_> {
+    fn now(&self) -> Time {
+        self.now
+    }
+
+    fn send_train(&mut self, train: Train) {
+        Wire::send_train(self, train);
+    }
+
+    fn send_raw(&mut self, to: ValidatorIndex, datagram: Bytes) {
+        Wire::send_raw(self, to, datagram);
+    }
+
+    fn deliver(&mut self, datagrams: &[&[u8]]) {
+        Wire::deliver(self, datagrams);
+    }
+}
+
+/// The ends of one shard's thread.
+pub(crate) struct ThreadWire<'a> {
+    pub(crate) now: Time,
+    pub(crate) shard: &'a mut Remote,
+    pub(crate) outbox: &'a mut Outbox,
+}
+
+impl ShardWire for ThreadWire<'_> {
+    fn now(&self) -> Time {
+        self.now
+    }
+
+    fn send_train(&mut self, train: Train) {
+        self.outbox.push_for_member(train.to, Datagrams::Train(train));
+    }
+
+    fn send_raw(&mut self, to: ValidatorIndex, datagram: Bytes) {
+        self.outbox.push_for_member(to, Datagrams::Raw(datagram));
+    }
+
+    fn deliver(&mut self, datagrams: &[&[u8]]) {
+        self.shard.receive_datagrams(self.now, datagrams);
     }
 }
 

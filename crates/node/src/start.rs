@@ -117,7 +117,11 @@ fn launch(
     let own_key = tenure.host.first().key;
     let listed = default_bind(layers.cluster(), &own_key, clock.now());
     let width = config.shards.unwrap_or_else(|| width_of(&config, &layers, own_key));
-    let listener = listen(&config, (own_key, width), listed, may_lack_epoch(&layers, clock.now()))?;
+    let hooks = Vec::from_iter((0..width.get()).filter_map(|_| config.hook.as_ref()?.for_shard()));
+    let has_sockets = config.hook.is_none() || hooks.len() == width.get();
+    let sockets = if has_sockets { width } else { Width::ONE };
+    let listener =
+        listen(&config, (own_key, sockets), listed, may_lack_epoch(&layers, clock.now()))?;
     layers.announce_address(config.public_address);
     let (address, socket) = (listener.watch_address(), listener.socket.clone());
 
@@ -145,8 +149,8 @@ fn launch(
         quic: dock.clone(),
         beats: config.least_turn..=config.turn,
     };
-    let sends_like = config.hook.is_none().then(|| outbox.sibling());
-    let mut shards = Shards::new(Plan { width, outbox: sends_like, setting });
+    let sends_like = has_sockets.then(|| outbox.sibling());
+    let mut shards = Shards::new(Plan { width, outbox: sends_like, hooks, setting });
     if config.shards.is_some() {
         shards.start(&mut layers).map_err(StartError::Threads)?;
     }
@@ -194,11 +198,11 @@ fn launch(
     })
 }
 
-/// Several shards gain nothing while all that they get passes the packet thread, as it does for a hook or a follower.
+/// Several shards gain nothing while all that they get passes the packet thread, as it does for a follower, or a hook that has none for them.
 fn width_of(config: &Config, layers: &Layers, key: PublicKey) -> Width {
     let cores = thread::available_parallelism().map_or(1, usize::from);
     let usual = usual_width(layers.cluster(), &key, layers.env.now, cores);
-    if config.hook.is_some() { Width::ONE } else { usual }
+    if config.hook.as_ref().is_some_and(|it| it.for_shard().is_none()) { Width::ONE } else { usual }
 }
 
 fn listen(
@@ -214,8 +218,7 @@ fn listen(
     let options = SocketOptions {
         buffer_bytes: config.socket_buffer_bytes,
         offloads: config.offloads,
-        // A hook sees every datagram, so the packet thread must read them all.
-        width: if config.hook.is_some() { Width::ONE } else { width },
+        width,
         follows_epochs: configured.is_none(),
     };
     let listener = Listener::bind(bind, options).or_else(|error| match error.kind() {

@@ -93,6 +93,19 @@ impl Train {
         Some(Self { load: self.load.clone(), datagrams: first..first + 1, ..*self })
     }
 
+    /// The first body and the length of each datagram.
+    pub fn outlines(&self) -> impl Iterator<Item = (&Body, usize)> {
+        self.laid().iter().map(|it| (self.load.body(&self.load.pieces_of(it)[0]), it.len))
+    }
+
+    /// Some of its datagrams, without a copy of their bytes.
+    pub fn part(&self, datagrams: Range<usize>) -> Self {
+        assert!(datagrams.end <= self.len(), "the train is shorter");
+        let first = self.datagrams.start;
+        let datagrams = first + datagrams.start..first + datagrams.end;
+        Self { load: self.load.clone(), datagrams, ..*self }
+    }
+
     /// Appends its datagrams, end to end.
     pub fn write_to(&self, out: &mut Vec<u8>) {
         for laid in self.laid() {

@@ -19,6 +19,7 @@ pub use self::demand::usual_width;
 pub(crate) use self::thread::Setting;
 use self::thread::ShardThread;
 use crate::client::command::Command;
+use crate::hook::ShardHook;
 use crate::joiner::Joiner;
 use crate::layers::Layers;
 use crate::net::outbox::Outbox;
@@ -68,6 +69,8 @@ pub(crate) struct Plan {
     pub(crate) width: Width,
     /// What the threads send like; `None` if they send through the packet thread.
     pub(crate) outbox: Option<Outbox>,
+    /// One for each thread, or none.
+    pub(crate) hooks: Vec<Box<dyn ShardHook>>,
     pub(crate) setting: Setting,
 }
 
@@ -109,7 +112,9 @@ impl Shards {
 
     /// Carries the plan out. The sets are given away only once every thread is there.
     pub(crate) fn start(&mut self, protocol: &mut Layers) -> io::Result<()> {
-        let Some(Plan { width, outbox, setting }) = self.plan.take() else { return Ok(()) };
+        let Some(Plan { width, outbox, mut hooks, setting }) = self.plan.take() else {
+            return Ok(());
+        };
         let (mut threads, mut waiting) = (Joiner::default(), Vec::new());
         for _ in 0..width.get() {
             let ((give, given), mailer) = (crossbeam_channel::bounded(1), setting.mailer.clone());
@@ -133,7 +138,7 @@ impl Shards {
             _ = give.send(ShardThread::new(
                 shard,
                 (taken, report, board.clone()),
-                outbox,
+                (outbox, hooks.pop()),
                 &setting,
             ));
             self.ends.push(End { posts, reports, board });

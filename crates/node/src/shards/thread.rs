@@ -12,7 +12,8 @@ use kestrel_shred::Slot;
 use super::{Board, Post};
 use crate::client::mailbox::Mailer;
 use crate::clock::Monotonic;
-use crate::net::outbox::Outbox;
+use crate::hook::{ShardHook, ThreadWire};
+use crate::net::outbox::{Datagrams, Outbox};
 use crate::net::socket::{Inbox, Socket};
 use crate::quic::Dock;
 use crate::waker::WakeFor;
@@ -50,6 +51,7 @@ pub(super) struct ShardThread {
     former: Weak<Socket>,
     /// `None` if the core sends for it.
     outbox: Option<Outbox>,
+    hook: Option<Box<dyn ShardHook>>,
     /// The cluster's revision and the running epoch, by which the outbox has its addresses.
     addressed_by: Option<(u64, Slot)>,
     beat: Beat,
@@ -61,7 +63,7 @@ impl ShardThread {
     pub(super) fn new(
         (nth, shard): (usize, Remote),
         (posts, reports, board): (Receiver<Post>, Sender<Reports>, Arc<Board>),
-        outbox: Option<Outbox>,
+        (outbox, hook): (Option<Outbox>, Option<Box<dyn ShardHook>>),
         setting: &Setting,
     ) -> Self {
         let (former, addressed_by, beat) = Default::default();
@@ -75,6 +77,7 @@ impl ShardThread {
             setting,
             former,
             outbox,
+            hook,
             addressed_by,
             beat,
             emptied_at,
@@ -140,7 +143,13 @@ impl ShardThread {
         if !datagrams.is_empty() {
             self.board.packets.fetch_add(datagrams.len() as u64, Relaxed);
             self.board.bytes.fetch_add(datagrams.iter().map(|it| it.len() as u64).sum(), Relaxed);
-            self.shard.receive_datagrams(now, &datagrams);
+            let Self { shard, outbox, hook, .. } = self;
+            match hook.as_mut().zip(outbox.as_mut()) {
+                None => shard.receive_datagrams(now, &datagrams),
+                Some((hook, outbox)) => {
+                    hook.incoming(&mut ThreadWire { now, shard, outbox }, &datagrams)
+                }
+            }
         }
     }
 
@@ -168,7 +177,18 @@ impl ShardThread {
         if std::mem::replace(&mut self.addressed_by, epochs) != epochs {
             outbox.addresses = cluster.indices().map(|it| cluster.address(it, now)).collect();
         }
-        self.shard.flush(|train| outbox.push_for_member(train));
+        if let Some(hook) = &mut self.hook {
+            let mut trains = Vec::new();
+            self.shard.flush(|train| trains.push(train));
+            let now = self.setting.clock.now();
+            let mut wire = ThreadWire { now, shard: &mut self.shard, outbox };
+            trains.into_iter().for_each(|train| hook.outgoing_train(&mut wire, train));
+            if hook.next_deadline() <= now {
+                hook.tick(&mut wire);
+            }
+        } else {
+            self.shard.flush(|train| outbox.push_for_member(train.to, Datagrams::Train(train)));
+        }
         outbox.flush(Duration::MAX);
     }
 
@@ -182,7 +202,10 @@ impl ShardThread {
             None => self.shard.wake_at(),
         };
         self.wait(None, rested_at.min(self.shard.send_at()));
-        self.wait(sockets[1].as_deref(), due_at);
+        let hook_at = self.hook.as_ref().map_or(Time::NEVER, |it| it.next_deadline());
+        if rested_at < self.shard.send_at() {
+            self.wait(sockets[1].as_deref(), due_at.min(hook_at));
+        }
     }
 
     fn wait(&self, socket: Option<&Socket>, until: Time) {

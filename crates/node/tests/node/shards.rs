@@ -1,11 +1,15 @@
 //! Nodes whose shards have threads and sockets. `NODE_SHARDS` gives them to the nodes of all other tests too.
 
 use std::net::UdpSocket;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use kestrel_node::net::usual_width;
-use kestrel_node::protocol::{Authenticator, Body, Class, Counter, Route, ValidatorIndex, Width};
+use kestrel_node::protocol::{
+    Authenticator, Body, Class, Counter, Route, Train, ValidatorIndex, Width,
+};
 use kestrel_node::shred::{CodedSet, Shredder};
-use kestrel_node::{Cluster, Error, Event, Hook, Node, Slot, Time};
+use kestrel_node::{Cluster, Error, Event, Hook, Node, ShardHook, ShardWire, Slot, Time};
 
 use crate::rig::{Rig, contents, free_address, pause, publish, read, run, told};
 
@@ -71,6 +75,48 @@ fn nodes_of_any_widths_relay_to_each_other_with_or_without_a_hook() {
                 stats.network.bytes_received > 6_000_000 && stats.network.bytes_sent > 1_000_000
             );
         }
+        Ok(())
+    });
+}
+
+#[test]
+fn each_shard_has_a_hook_of_its_own_which_can_hold_datagrams_back() {
+    /// It has the bytes that have come, and those that have left late.
+    #[derive(Default)]
+    struct Delaying(Arc<[AtomicUsize; 2]>, Vec<Train>);
+    impl Hook for Delaying {
+        fn for_shard(&self) -> Option<Box<dyn ShardHook>> {
+            Some(Box::new(Self(self.0.clone(), Vec::new())))
+        }
+    }
+    impl ShardHook for Delaying {
+        fn incoming(&mut self, wire: &mut dyn ShardWire, datagrams: &[&[u8]]) {
+            assert_eq!(std::thread::current().name(), Some("kestrel-shard"));
+            self.0[0].fetch_add(datagrams.iter().map(|it| it.len()).sum(), Relaxed);
+            wire.deliver(datagrams);
+        }
+        fn outgoing_train(&mut self, _: &mut dyn ShardWire, train: Train) {
+            self.1.push(train);
+        }
+        fn tick(&mut self, wire: &mut dyn ShardWire) {
+            for train in self.1.drain(..) {
+                self.0[1].fetch_add(train.bytes(), Relaxed);
+                wire.send_train(train);
+            }
+        }
+        fn next_deadline(&self) -> Time {
+            if self.1.is_empty() { Time::NEVER } else { Time(0) }
+        }
+    }
+    let (rig, hook) = (rig_of(Rig::new(4)), Delaying::default());
+    let seen = hook.0.clone();
+    let mut nodes = Vec::from_iter((0..3).map(|index| start(&rig, index, 1, None)));
+    nodes.push(start(&rig, 3, 4, Some(Box::new(hook))));
+    run(async {
+        for seed in 0..3 {
+            pass_a_block(&nodes[0], &nodes[1..], seed).await?;
+        }
+        assert!(seen[0].load(Relaxed) > 6_000_000 && seen[1].load(Relaxed) > 500_000);
         Ok(())
     });
 }

@@ -36,19 +36,10 @@ impl ControlTally {
 
     pub fn by_name(&self) -> BTreeMap<String, u64> {
         let mut counts = BTreeMap::new();
-        self.clone().move_to(&mut counts);
-        counts
-    }
-
-    /// Adds to `counts` what has been counted since the last call. Only a new name takes an allocation.
-    pub fn move_to(&mut self, counts: &mut BTreeMap<String, u64>) {
-        for (name, count) in self.0.values_mut().filter(|(_, count)| *count > 0) {
-            let (name, count) = (name.as_deref().unwrap_or("other"), std::mem::take(count));
-            match counts.get_mut(name) {
-                Some(sum) => *sum += count,
-                None => _ = counts.insert(name.into(), count),
-            }
+        for (name, count) in self.0.values() {
+            *counts.entry(name.as_deref().unwrap_or("other").into()).or_default() += count;
         }
+        counts
     }
 }
 

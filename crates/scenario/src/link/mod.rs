@@ -117,6 +117,20 @@ impl Network {
         })
     }
 
+    /// Whether a real network does everything, so that a runner has no packet to delay or to drop.
+    pub fn is_transparent(&self) -> bool {
+        self.script.scenario.network.external
+            && self.link_faults.iter().all(|it| it.is_empty())
+            && self.weather_spans.is_empty()
+            && self.detours.is_empty()
+    }
+
+    /// Whether anything ever limits the capacity of the link of `node`.
+    pub fn may_queue(&self, node: usize) -> bool {
+        let mut times = self.link_faults[node].iter().map(|it| it.span.from).chain([0]);
+        times.any(|at| self.capacity(node, at) != Capacity::default())
+    }
+
     fn loss_after(&self, now: Micros) -> LossAfter {
         let weather = self.weather_spans.iter().find(|(span, _)| span.contains(now));
         weather.map_or(self.usual_loss, |&(_, loss)| loss)
@@ -316,13 +330,6 @@ impl Link {
     /// sees what all the links send to one node.
     pub fn counters(&self) -> Counters {
         Counters { control_by_kind: self.control.by_name(), ..self.counters.clone() }
-    }
-
-    /// The same for a caller that keeps the `counters`, and brings them up to date very often.
-    pub fn update(&mut self, counters: &mut Counters) {
-        let mut control_by_kind = std::mem::take(&mut counters.control_by_kind);
-        self.control.move_to(&mut control_by_kind);
-        *counters = Counters { control_by_kind, ..self.counters.clone() };
     }
 
     /// When the datagram arrives, before jitter, or `None` if it is dropped or lost.

@@ -16,7 +16,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use kestrel_protocol::{Greeting, SendRank, Train, ValidatorIndex};
+use kestrel_protocol::{Greeting, SendRank, ValidatorIndex};
 use kestrel_shred::Slot;
 
 pub(crate) use self::pile::Datagrams;
@@ -95,21 +95,16 @@ impl Outbox {
 
     /// Queues datagrams until the next [`Self::flush`], unless `to` is a guest that has been dropped.
     pub(crate) fn push(&mut self, protocol: &Layers, to: ValidatorIndex, datagrams: Datagrams) {
-        let rank = match &datagrams {
-            Datagrams::Train(train) => train.rank as usize,
-            Datagrams::Raw(_) => URGENT,
-        };
         if !to.is_guest() {
-            self.piles[rank].push(Destination::Member(to), datagrams);
+            self.push_for_member(to, datagrams);
         } else if let Some(guest) = protocol.out.guests().get(to) {
             let ends = Ends { peer: guest.address, own: guest.asked_at };
-            self.piles[rank].push(Destination::Address(ends), datagrams);
+            self.piles[datagrams.rank()].push(Destination::Address(ends), datagrams);
         }
     }
 
-    pub(crate) fn push_for_member(&mut self, train: Train) {
-        self.piles[train.rank as usize]
-            .push(Destination::Member(train.to), Datagrams::Train(train));
+    pub(crate) fn push_for_member(&mut self, to: ValidatorIndex, datagrams: Datagrams) {
+        self.piles[datagrams.rank()].push(Destination::Member(to), datagrams);
     }
 
     pub(crate) fn push_greeting(&mut self, to: SocketAddr, greeting: Greeting) {

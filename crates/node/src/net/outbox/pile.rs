@@ -24,6 +24,10 @@ pub(crate) enum Datagrams {
 }
 
 impl Datagrams {
+    pub(super) fn rank(&self) -> usize {
+        if let Self::Train(train) = self { train.rank as usize } else { super::URGENT }
+    }
+
     /// How many there are, the length of the first, and that of all.
     fn size(&self) -> (usize, usize, usize) {
         match self {

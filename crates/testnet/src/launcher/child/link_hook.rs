@@ -1,154 +1,67 @@
-//! A hook between a node and its socket that applies the scenario's network and the node's
-//! misbehaviour.
+//! A hook between a node and its socket that applies the scenario's network and the node's misbehaviour.
 //!
-//! A packet from the node passes through its [`Adversary`], if it has one, and then its datagram through its [`Link`].
-//! The datagram waits out its delay here at the sender, and then really crosses the kernel. So a node
-//! that is killed or paused takes its packets in flight with it, which is harsher than a real
-//! network.
+//! A packet from the node passes through its [`Adversary`], if it has one, and then its datagram through the [`Medium`].
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
-use arrayvec::ArrayVec;
 use kestrel_adversary::{Adversary, Sending, Traffic};
-use kestrel_node::{Hook, Wire};
+use kestrel_node::{Hook, ShardHook, Wire};
 use kestrel_protocol::{
-    Body, Cluster, Greeting, Parcel, SendRank, Time, Train, Transmit, Uncached, ValidatorIndex,
+    Cluster, Greeting, Parcel, Time, Train, Transmit, Uncached, ValidatorIndex,
 };
-use kestrel_scenario::link::{Arrival, Link, Network};
-use kestrel_scenario::scenario::Latency;
+use kestrel_scenario::link::Network;
 use kestrel_scenario::script::Script;
-use kestrel_scenario::time::{self, MILLI, Micros, NEVER, Span};
+use kestrel_scenario::time::{Micros, NEVER};
 use tokio::sync::mpsc::UnboundedSender;
 
+use super::ChildMessage;
+use super::medium::{Medium, Shared};
 use super::throttle::Throttle;
-use super::{ChildMessage, Tally};
-
-/// Packets that are all delayed until the same time.
-#[derive(Default)]
-struct Held {
-    trains: Vec<Train>,
-    leaving: Vec<(ValidatorIndex, Traffic)>,
-    arriving: Vec<Vec<u8>>,
-}
 
 pub(super) struct LinkHook {
-    link: Link,
+    medium: Medium,
     adversary: Option<Adversary>,
-    throttle: Throttle,
+    throttle: Option<Throttle>,
     /// Guests and greetings go by address. One that is not here is outside the scenario's network.
     node_at: BTreeMap<SocketAddr, usize>,
-    /// By node: when it is a crashed process of this host. Its packets are counted but not sent,
-    /// because this same kernel would have to answer each one with an error.
-    crashed: Vec<Box<[Span]>>,
-    /// The delayed packets, by the time of their release. This is bounded by what the node sends
-    /// during the longest delay.
-    held: BTreeMap<Micros, Held>,
-    /// Emptied values of `held`, kept so that their memory can be reused.
-    emptied: Vec<Held>,
-    /// Release times are rounded up to a multiple of this, so that one wake-up serves many packets.
-    /// The rounding takes the place of up to half of the scenario's jitter, and is small beside a fixed latency.
-    grain: Micros,
-    /// The node's monotonic time at genesis, in microseconds. No fault moves it.
-    genesis: Micros,
-    tally: Arc<Mutex<Tally>>,
-    /// The receiver and length of each packet that was sent since the last tick.
-    untallied: Vec<(usize, usize)>,
     notes: UnboundedSender<ChildMessage>,
 }
 
 impl LinkHook {
-    /// The hook for `node`.
+    /// The hook for `node`, unless the scenario asks nothing of one.
     pub fn new(
         script: &Arc<Script>,
         cluster: &Cluster,
         node: usize,
         now: Micros,
-        tally: Arc<Mutex<Tally>>,
         notes: UnboundedSender<ChildMessage>,
-    ) -> Self {
-        tally.lock().expect("no holder panics").addressed = vec![0; script.world.nodes.len()];
-        let network = &script.scenario.network;
-        let least = match network.latency {
-            Latency::Fixed(one_way) if one_way > 0 => (one_way / 10).clamp(1, MILLI),
-            _ => MILLI,
-        };
-        let grain = time::from_ms((network.jitter_ms / 2.0).min(2.5)).max(least);
-        Self {
-            link: Link::new(Network::new(script.clone()), node).beside_jitter(grain),
-            grain,
-            adversary: Adversary::new(script, &Arc::new(cluster.clone()), node, &Uncached, now),
-            throttle: Throttle::new(script.clone(), node),
+    ) -> Option<Self> {
+        let network = Network::new(script.clone());
+        let adversary = Adversary::new(script, &Arc::new(cluster.clone()), node, &Uncached, now);
+        let throttle = Throttle::new(script, node);
+        (!network.is_transparent() || adversary.is_some() || throttle.is_some()).then(|| Self {
+            medium: Medium::new(Shared::new(script, network, cluster, node)),
+            adversary,
+            throttle,
             node_at: cluster.indices().map(|it| (cluster.address(it, Time(0)), it.get())).collect(),
-            crashed: (0..script.world.nodes.len()).map(|to| crashes(script, node, to)).collect(),
-            held: BTreeMap::new(),
-            emptied: Vec::new(),
-            genesis: (cluster.clock().genesis.0 / 1_000) as Micros,
-            tally,
-            untallied: Vec::new(),
             notes,
-        }
+        })
+    }
+
+    pub fn shared(&self) -> Arc<Shared> {
+        self.medium.shared.clone()
     }
 
     fn now(&self, wire: &Wire) -> Micros {
-        (wire.now().0 / 1_000) as Micros - self.genesis
+        self.medium.shared.micros(wire.now())
     }
 
     /// The scenario's node that is `peer`, if it is one.
     fn node_of(&self, wire: &Wire, peer: ValidatorIndex) -> Option<usize> {
         let guest = || self.node_at.get(&wire.protocol().guest_address(peer)?).copied();
         if peer.is_guest() { guest() } else { Some(peer.get()) }
-    }
-
-    /// Counts a datagram of `len` bytes, and returns the copies of it that arrive.
-    fn travel(
-        &mut self,
-        now: Micros,
-        to: usize,
-        (body, len): (Option<&Body>, usize),
-    ) -> ArrayVec<Arrival, 2> {
-        if body.is_none_or(Body::is_control) {
-            self.link.count_control_packet(now, body);
-        }
-        self.untallied.push((to, len));
-        let is_up = |it: &Arrival| !self.crashed[to].iter().any(|span| span.contains(it.at));
-        self.link.send(now, to, len).filter(is_up).collect()
-    }
-
-    fn send(&mut self, wire: &mut Wire, to: usize, datagram: Traffic) {
-        let arrivals = self.travel(self.now(wire), to, (datagram.body(), datagram.wire_len()));
-        for (copy, arrival) in std::iter::repeat_n(datagram, arrivals.len()).zip(arrivals) {
-            self.send_copy(wire, to, copy, arrival);
-        }
-    }
-
-    fn send_copy(&mut self, wire: &mut Wire, to: usize, mut copy: Traffic, arrival: Arrival) {
-        let peer = ValidatorIndex(to as u32);
-        if let Some(damage) = arrival.damage {
-            let mut bytes = copy.to_bytes();
-            damage.apply(&mut bytes);
-            copy = Traffic::Raw(bytes.into());
-        }
-        if arrival.at <= self.now(wire) {
-            release(wire, peer, copy);
-        } else {
-            self.held_until(arrival.at).leaving.push((peer, copy));
-        }
-    }
-
-    /// Updates the shared tally once a tick. Taking the lock for each packet would add a tenth to
-    /// the cost of sending it.
-    fn update_tally(&mut self) {
-        let mut tally = self.tally.lock().expect("no holder panics");
-        self.link.update(&mut tally.counters);
-        self.untallied.drain(..).for_each(|(to, len)| tally.addressed[to] += len as u64);
-    }
-
-    fn held_until(&mut self, at: Micros) -> &mut Held {
-        self.held
-            .entry(at + (-at).rem_euclid(self.grain))
-            .or_insert_with(|| self.emptied.pop().unwrap_or_default())
     }
 
     fn drain_adversary(&mut self, wire: &mut Wire) {
@@ -158,7 +71,7 @@ impl LinkHook {
             let to = ValidatorIndex(node as u32);
             match sending {
                 Sending::Body(body) => wire.send(Transmit { to, body, is_bulk: false }),
-                Sending::Traffic(traffic) => self.send(wire, node, traffic),
+                Sending::Traffic(traffic) => self.medium.send(wire, node, &traffic),
             }
         }
         while let Some(slot) = self.adversary.as_mut().and_then(Adversary::poll_cheated) {
@@ -168,24 +81,15 @@ impl LinkHook {
     }
 }
 
-/// The times at which the launcher of `node` has `peer` crashed.
-fn crashes(script: &Script, node: usize, peer: usize) -> Box<[Span]> {
-    let is_neighbour = script.world.host_of(peer) == script.world.host_of(node);
-    let faults = script.faults_of(peer).map(|(_, fault)| fault);
-    let injected = faults.filter(|fault| is_neighbour && fault.external_margin.is_none());
-    injected.filter(|fault| fault.kind.is_crash()).map(|fault| fault.span).collect()
-}
-
-fn release(wire: &mut Wire, to: ValidatorIndex, datagram: Traffic) {
-    match datagram {
-        Traffic::Datagram(datagram) => wire.send_raw(to, datagram.to_bytes().into()),
-        Traffic::Raw(bytes) => wire.send_raw(to, bytes),
-    }
-}
-
 impl Hook for LinkHook {
     fn shares_key(&self) -> bool {
         self.adversary.is_some()
+    }
+
+    /// An adversary must see every packet, and a slow node must not escape to other threads.
+    fn for_shard(&self) -> Option<Box<dyn ShardHook>> {
+        let is_plain = self.adversary.is_none() && self.throttle.is_none();
+        is_plain.then(|| Box::new(Medium::new(self.shared())) as _)
     }
 
     fn outgoing(&mut self, wire: &mut Wire, sent: Transmit) {
@@ -206,72 +110,36 @@ impl Hook for LinkHook {
         }
     }
 
-    /// A shred that waits for many peers is held once. A copy for each would take much of the packet thread's time.
-    fn outgoing_train(&mut self, wire: &mut Wire, mut train: Train) {
+    fn outgoing_train(&mut self, wire: &mut Wire, train: Train) {
         let Some(to) = self.node_of(wire, train.to) else { return wire.send_train(train) };
-        let now = self.now(wire);
         self.adversary.iter_mut().for_each(|it| it.note_sent(&train));
-        // The scenario's link puts the datagrams in their order.
-        train.rank = train.rank.min(SendRank::Urgent);
-        while let Some(datagram) = train.split_first() {
-            let arrivals = self.travel(now, to, (datagram.bodies().next(), datagram.bytes()));
-            for (copy, arrival) in std::iter::repeat_n(datagram, arrivals.len()).zip(arrivals) {
-                if arrival.damage.is_some() {
-                    copy.for_each(|it| self.send_copy(wire, to, Traffic::Datagram(it), arrival));
-                } else if arrival.at <= now {
-                    wire.send_train(copy);
-                } else {
-                    self.held_until(arrival.at).trains.push(copy);
-                }
-            }
-        }
+        self.medium.send_train(wire, to, train);
     }
 
     fn outgoing_greeting(&mut self, wire: &mut Wire, to: SocketAddr, greeting: Greeting) {
         match self.node_at.get(&to) {
-            Some(&node) => self.send(wire, node, Traffic::Raw(greeting.to_bytes().into())),
+            Some(&node) => self.medium.send(wire, node, &Traffic::Raw(greeting.to_bytes().into())),
             None => wire.greet(to, greeting),
         }
     }
 
     fn incoming(&mut self, wire: &mut Wire, datagrams: &[&[u8]]) {
-        let (now, mut due) = (self.now(wire), Vec::with_capacity(datagrams.len()));
-        for &datagram in datagrams {
-            match self.link.receive(now, datagram.len()) {
-                Some(at) if at <= now => due.push(datagram),
-                Some(at) => self.held_until(at).arriving.push(datagram.to_vec()),
-                None => {}
-            }
-        }
-        wire.deliver(&due);
-        self.throttle.hold_back(now);
+        let now = self.now(wire);
+        self.medium.incoming(wire, datagrams);
+        self.throttle.iter_mut().for_each(|it| it.hold_back(now));
     }
 
     fn tick(&mut self, wire: &mut Wire) {
         let now = self.now(wire);
-        while let Some(due) = self.held.first_entry().filter(|first| *first.key() <= now) {
-            let mut held = due.remove();
-            held.trains.drain(..).for_each(|train| wire.send_train(train));
-            held.leaving.drain(..).for_each(|(to, datagram)| release(wire, to, datagram));
-            wire.deliver(&Vec::from_iter(held.arriving.iter().map(Vec::as_slice)));
-            held.arriving.clear();
-            self.emptied.push(held);
-        }
+        self.medium.tick(wire);
         if let Some(adversary) = &mut self.adversary {
             adversary.tick(now);
             self.drain_adversary(wire);
         }
-        self.update_tally();
     }
 
     fn next_deadline(&self) -> Time {
-        if self.held.is_empty() && !self.untallied.is_empty() {
-            return Time(0);
-        }
-        let held = self.held.keys().next().copied().unwrap_or(NEVER);
-        match held.min(self.adversary.as_ref().map_or(NEVER, Adversary::next_deadline)) {
-            NEVER.. => Time::NEVER,
-            at => Time((at + self.genesis) as u64 * 1_000),
-        }
+        let of_adversary = self.adversary.as_ref().map_or(NEVER, Adversary::next_deadline);
+        self.medium.next_deadline().min(self.medium.shared.time(of_adversary))
     }
 }

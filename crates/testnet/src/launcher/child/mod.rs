@@ -6,15 +6,16 @@
 
 mod disk;
 mod link_hook;
+mod medium;
 mod throttle;
 
 use std::io::Write;
 use std::path::Path;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
 use kestrel_api::server::{Options, Server};
-use kestrel_node::{Config, Node};
+use kestrel_node::{Config, NetworkStats, Node};
 use kestrel_scenario::record::Counters;
 use kestrel_scenario::script::Script;
 use kestrel_scenario::time::MILLI;
@@ -24,6 +25,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 
 use self::link_hook::LinkHook;
+use self::medium::Shared;
 use super::clock::Clock;
 use crate::process;
 use crate::process::cores;
@@ -55,6 +57,16 @@ pub(super) struct Tally {
     pub addressed: Vec<u64>,
 }
 
+impl Tally {
+    /// A node counts neither its control packets nor whom it sends to. So it is taken to be sent as much as it sends,
+    /// which is right for the sum over all nodes.
+    fn without_hook(node: usize, network: &NetworkStats) -> Self {
+        let &NetworkStats { bytes_sent, packets_sent, .. } = network;
+        let addressed = std::iter::repeat_n(0, node).chain([bytes_sent]).collect();
+        Self { counters: Counters { bytes_sent, packets_sent, ..Counters::default() }, addressed }
+    }
+}
+
 /// Runs node number `node` of the run in `folder`, until it is killed.
 pub fn run(folder: &Path, node: usize) -> Result<(), Failure> {
     process::die_with_launcher()?;
@@ -64,11 +76,11 @@ pub fn run(folder: &Path, node: usize) -> Result<(), Failure> {
     let clock = Clock::new(cluster.clock().genesis.0 / 1_000_000);
 
     let (notes, to_print) = mpsc::unbounded_channel();
-    let tally = Arc::<Mutex<Tally>>::default();
     let skew_ms = script.world.nodes[node].clock_skew / MILLI;
-    let link_hook = LinkHook::new(&script, &cluster, node, clock.now(), tally.clone(), notes);
+    let link_hook = LinkHook::new(&script, &cluster, node, clock.now(), notes);
+    let network = link_hook.as_ref().map(LinkHook::shared);
     let mut config = Config::new(cluster, script.test_key(node), layout.data(node));
-    config.hook = Some(Box::new(link_hook));
+    config.hook = link_hook.map(|it| Box::new(it) as _);
     config.shards = script.scenario.validators.shards.and_then(kestrel_protocol::Width::new);
     config.max_datagram_bytes = script.scenario.network.datagram_bytes();
     config.disk = Some(Arc::new(disk::scripted(&script, node, clock)));
@@ -88,14 +100,14 @@ pub fn run(folder: &Path, node: usize) -> Result<(), Failure> {
         config.flood_filter_threads = 0;
     }
     let api = Options { listen: vec![layout.api(node)], ..Options::default() };
-    let node = Node::start(config)?;
+    let (index, node) = (node, Node::start(config)?);
 
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(async {
         let server = Server::bind(&api).await?;
         tokio::select! {
             () = server.serve(node.clone()) => Err("the node has stopped".into()),
-            failed = inform(&node, &tally, to_print) => failed,
+            failed = inform((index, &node), network, to_print) => failed,
         }
     })
 }
@@ -112,8 +124,8 @@ fn crowded_turn(script: &Script, node: usize) -> Duration {
 /// Prints messages for the launcher. `notes` receives at most one message for each slot of the
 /// script.
 async fn inform(
-    node: &Node,
-    tally: &Mutex<Tally>,
+    (index, node): (usize, &Node),
+    link: Option<Arc<Shared>>,
     mut notes: mpsc::UnboundedReceiver<ChildMessage>,
 ) -> Result<(), Failure> {
     let mut asked = signal(SignalKind::user_defined1())?;
@@ -124,7 +136,7 @@ async fn inform(
             Some(note) = notes.recv() => note,
             _ = asked.recv() => {
                 let network = node.stats().await?.network;
-                let mut tally = tally.lock().expect("no holder panics").clone();
+                let mut tally = link.as_ref().map_or_else(|| Tally::without_hook(index, &network), |it| it.tally());
                 tally.counters.uninjected_drops = network.socket_drops + network.send_drops;
                 ChildMessage::Tally(tally)
             }

@@ -18,8 +18,11 @@ pub(super) struct Throttle {
 }
 
 impl Throttle {
-    pub fn new(script: Arc<Script>, node: usize) -> Self {
-        Self { script, node, used: None }
+    /// `None` if `node` is never slowed.
+    pub fn new(script: &Arc<Script>, node: usize) -> Option<Self> {
+        let mut times = script.faults_of(node).map(|(_, fault)| fault.span.from).chain([0]);
+        let is_slowed = times.any(|at| script.cpu_share(node, at) < 1.0);
+        is_slowed.then(|| Self { script: script.clone(), node, used: None })
     }
 
     /// Makes the work since the last call take as long as it would have taken at the node's share of
