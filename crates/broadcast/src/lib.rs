@@ -11,7 +11,6 @@
 //! | `stripes` | the choice of heads, feeders and leaves, where there are no relay maps |
 //! | `ingest` | which sets may enter the plane, and the table of those that have |
 //! | `in_order` | putting sets in the order of their blocks, for the layer above |
-//! | `jobs` | costly work that other threads may do |
 //! | `feedback`, `relay_record` | probing, judging each slot, and what a node tells the leaders and its operator |
 //! | `partners` | telling a few peers what this node lacks, and pushing them what they lack |
 //! | `leader` | signing and sending this node's own blocks |
@@ -31,7 +30,6 @@ pub mod fetch;
 mod held;
 mod in_order;
 pub mod ingest;
-pub mod jobs;
 pub mod leader;
 mod output;
 mod partners;

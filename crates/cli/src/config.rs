@@ -64,7 +64,9 @@ pub struct NodeFile {
     turn_us: Option<u64>,
     pub shards: Option<usize>,
     max_send_threads: Option<usize>,
-    max_worker_threads: Option<usize>,
+    /// Shards have replaced the workers. The key is still accepted, so that an older config loads.
+    #[serde(rename = "max_worker_threads")]
+    _max_worker_threads: Option<usize>,
     flood_filter_threads: Option<usize>,
     scrub_bytes_per_second: Option<Size>,
     #[serde(default, deserialize_with = "Size::as_usize")]
@@ -257,7 +259,6 @@ impl NodeFile {
         let width =
             |it| kestrel_protocol::Width::new(it).context("`shards` must be 1, 2, 4, 8 or 16");
         config.shards = self.shards.map(width).transpose()?;
-        config.max_worker_threads = self.max_worker_threads.unwrap_or(config.max_worker_threads);
         config.max_send_threads = self.max_send_threads.unwrap_or(config.max_send_threads);
         config.flood_filter_threads =
             self.flood_filter_threads.unwrap_or(config.flood_filter_threads);

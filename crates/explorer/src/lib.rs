@@ -31,7 +31,7 @@ mod search;
 mod story;
 mod world;
 
-pub use plan::{SEEDS_WITH_FORGETTING, SEEDS_WITH_JOBS, SEEDS_WITH_LAG, SEEDS_WITH_LANES};
+pub use plan::{SEEDS_WITH_FORGETTING, SEEDS_WITH_LAG, SEEDS_WITH_LANES, SEEDS_WITH_SHARDS};
 pub use run::run;
 pub use search::search;
 pub use story::{Counts, Failure, Story};

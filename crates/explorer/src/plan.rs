@@ -21,8 +21,8 @@ pub const KEEPER: usize = 0;
 
 pub const GENESIS_MS: u64 = 1_800_000_000_000;
 
-/// In the seeds that have this bit, the nodes hand jobs to worker threads.
-pub const SEEDS_WITH_JOBS: u64 = 1 << 32;
+/// In the seeds that have this bit, the nodes have several shards.
+pub const SEEDS_WITH_SHARDS: u64 = 1 << 32;
 
 /// In the seeds that have this bit, the cluster has several lanes.
 pub const SEEDS_WITH_LANES: u64 = 1 << 33;
@@ -154,8 +154,8 @@ impl Plan {
     }
 
     /// Whether the nodes hand their costly work to other threads, as real ones do under load.
-    pub fn hands_out_jobs(&self) -> bool {
-        self.seed & SEEDS_WITH_JOBS != 0
+    pub fn has_shards(&self) -> bool {
+        self.seed & SEEDS_WITH_SHARDS != 0
     }
 
     pub fn has_forgetting(&self) -> bool {

@@ -5,9 +5,9 @@ use std::ops::{Deref, DerefMut};
 
 use bytes::Bytes;
 use kestrel_protocol::{
-    Broadcast, Delivery, Done, Job, KeeperResult, KeeperTask, Link, NotReady, PeerTable, Protocol,
-    PublishError, Remote, Reports, SignerFault, Standalone, Time, Topic, ValidatorIndex, VoteError,
-    WallOffset, Width, Workers,
+    Broadcast, Delivery, KeeperResult, KeeperTask, Link, NotReady, PeerTable, Protocol,
+    PublishError, Remote, Reports, SignerFault, Standalone, Stepping, Time, Topic, ValidatorIndex,
+    VoteError, WallOffset, Width,
 };
 use kestrel_shred::{BlockRef, PublicKey, SignRequest, Slot, VerifiedHeader};
 
@@ -93,24 +93,16 @@ impl Layers {
         either!(self.split(width, send_themselves))
     }
 
+    pub(crate) fn split_in_place(&mut self, how: Stepping) {
+        either!(self.split_in_place(how))
+    }
+
     pub(crate) fn take_deliveries(&mut self, deliver: impl FnMut(usize, Vec<Delivery>)) {
         either!(self.take_deliveries(deliver))
     }
 
     pub(crate) fn hear(&mut self, now: Time, reports: Reports) {
         either!(self.hear(now, reports))
-    }
-
-    pub(crate) fn use_workers(&mut self, workers: Workers) {
-        either!(self.use_workers(workers))
-    }
-
-    pub(crate) fn poll_job(&mut self) -> Option<Job> {
-        either!(self.poll_job())
-    }
-
-    pub(crate) fn finish_job(&mut self, now: Time, done: Done) {
-        either!(self.finish_job(now, done))
     }
 
     pub(crate) fn next_deadline(&self) -> Time {

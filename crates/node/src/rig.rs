@@ -3,15 +3,14 @@
 //! The [`Node`] handle is the real one. The rig does each thread's work by hand, one step at a time
 //! and in any order, so the same inputs always give the same run. This is not a stable interface.
 
-use std::collections::VecDeque;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
 use crossbeam_channel::{Receiver, Sender};
 use kestrel_protocol::{
-    Datagram, Event, Greeting, KeeperTask, KeptLine, Protocol, Query, Time, Train, TreeCompute,
-    ValidatorIndex, WallOffset, Workers, Write,
+    Datagram, Event, Greeting, KeeperTask, KeptLine, Protocol, Query, Stepping, Time, Train,
+    TreeCompute, ValidatorIndex, WallOffset, Write,
 };
 use kestrel_store::{Download, Reader, Store};
 use tokio::sync::watch;
@@ -53,10 +52,6 @@ pub enum Worker {
     ReadArchived,
     /// Hands requests to a signer that does not sign at once.
     Sign,
-    /// Runs the oldest of the protocol's jobs.
-    OldestJob,
-    /// Runs the newest, so that results overtake each other.
-    NewestJob,
 }
 
 /// What a turn of the packet thread has produced.
@@ -76,7 +71,6 @@ struct Queues {
     turn: Turn,
     writes: Writes,
     queries: Sender<Query>,
-    jobs: VecDeque<kestrel_protocol::Job>,
     keeper_task: Option<KeeperTask>,
     reads: Reads,
     largest_block: LargestBlock,
@@ -106,10 +100,6 @@ impl Host for Queues {
 
     fn query(&mut self, query: Query) {
         let _ = self.queries.send(query);
-    }
-
-    fn run_job(&mut self, _: Time, job: kestrel_protocol::Job) {
-        self.jobs.push_back(job);
     }
 
     fn run_keeper_task(&mut self, task: KeeperTask) {
@@ -203,7 +193,6 @@ impl SteppedNode {
             turn: Turn::default(),
             writes: Writes::default(),
             queries: query_sender,
-            jobs: VecDeque::new(),
             keeper_task: None,
             reads: client_reads,
             largest_block,
@@ -241,9 +230,9 @@ impl SteppedNode {
         self.store.set_segment_bytes(bytes);
     }
 
-    /// Has the node hand out jobs from now on, as a real one does only when it is busy.
-    pub fn hand_out_jobs(&mut self) {
-        self.core.protocol.use_workers(Workers { count: 1, at_any_load: true });
+    /// Gives the node several shards, which take their turns within the packet thread's.
+    pub fn split_in_place(&mut self, how: Stepping) {
+        self.core.protocol.split_in_place(how);
     }
 
     /// Runs one turn of the packet thread, in which `datagrams` arrive.
@@ -269,7 +258,6 @@ impl SteppedNode {
             Worker::Read => self.reads.is_empty(),
             Worker::ReadArchived => self.archive_reads.is_empty(),
             Worker::Sign => self.signer_queue.is_empty(),
-            Worker::OldestJob | Worker::NewestJob => self.core.host.jobs.is_empty(),
         }
     }
 
@@ -317,14 +305,6 @@ impl SteppedNode {
             Worker::Read => read(&self.reads),
             Worker::ReadArchived => read(&self.archive_reads),
             Worker::Sign => self.signer_queue.step(),
-            Worker::OldestJob | Worker::NewestJob => {
-                let jobs = &mut self.core.host.jobs;
-                let job =
-                    if worker == Worker::OldestJob { jobs.pop_front() } else { jobs.pop_back() };
-                if let Some(job) = job {
-                    self.mailer.post(Mail::Job(job.run(compute)));
-                }
-            }
         }
     }
 

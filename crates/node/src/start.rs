@@ -38,7 +38,6 @@ use crate::shards::{Plan, Setting, Shards, usual_width};
 use crate::signer::Signing;
 use crate::takeover::{HostKeys, Tenure};
 use crate::transport::Transport;
-use crate::workers::WorkerPool;
 
 impl Node {
     /// Opens the data folder that [`format`](Self::format) has made, binds the socket and starts the node's
@@ -157,8 +156,6 @@ fn launch(
     let readers = Readers::new(socket, config.flood_filter_threads);
     readers.share_port_with(dock.clone());
     let (hook, link_watch) = (config.hook.take(), LinkWatch::default());
-    let workers = WorkerPool::new(config.max_worker_threads, mailer.clone());
-    layers.use_workers(workers.offer(false));
     let record = format!("{}-{}.moves", config.cluster.id(), host.validator.key);
     let moves = MovesRecord::read(config.records_dir().map(|dir| dir.join(record)));
     let bookings = format!("{}-{}.bookings", config.cluster.id(), host.validator.key);
@@ -179,7 +176,6 @@ fn launch(
         moves,
         keeper_file,
         backing,
-        workers,
         quic,
     };
     let driver = Driver::new(layers, signing, machine, config.memory_bytes);

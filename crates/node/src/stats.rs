@@ -25,8 +25,6 @@ pub struct Stats {
     pub history: HistoryStats,
     /// How many shards handle the node's shreds.
     pub shards: usize,
-    /// The worker threads that are running.
-    pub worker_threads: usize,
     /// How often the wall clock has jumped.
     pub clock_steps: u64,
     /// The subscriptions and byte streams that are open.

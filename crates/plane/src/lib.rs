@@ -16,12 +16,11 @@
 //! | `sets` | the sets that are being gathered |
 //! | `partial_set` | the shreds of one set, until it is rebuilt |
 //! | `slabs` | the bound on the memory into which their payloads are copied |
-//! | `job`, `header_checks` | costly work that other threads may do |
+//! | `leading` | the sets of this node's own blocks, which shards that run apart code |
 
 #![allow(missing_docs, reason = "most items are public only for the core")]
 
-mod header_checks;
-mod job;
+pub mod leading;
 mod parked;
 mod partial_set;
 pub mod relay;
@@ -37,7 +36,6 @@ pub mod tree;
 mod unvetted;
 mod view;
 
-pub use job::{Done, Job};
 pub use remote::{Delivery, MOST_LATENESS, Remote, Reports};
 pub use router::Notice;
 pub use seam::{

@@ -35,7 +35,7 @@ const ASK_PERIOD: Duration = ms(40);
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Awaited {
     RelayMap(Slot, RelayMapId),
-    /// The set's checked header, or the result of rebuilding it.
+    /// The set's checked header.
     Set(SetId),
 }
 
@@ -94,11 +94,6 @@ impl Parked {
             group.packets.push((from, packet));
         }
         true
-    }
-
-    /// Begins a wait for `set`, or renews the one that there is.
-    pub(crate) fn begin_wait(&mut self, now: Time, set: SetId) {
-        self.groups.entry(Awaited::Set(set)).or_insert_with(|| Group::new(now)).since = now;
     }
 
     /// Keeps a bare shred unvetted, if others wait for its set and there is room. Returns whether it did.

@@ -26,7 +26,7 @@ use kestrel_shred::{
     VerifiedShred,
 };
 
-use crate::seam::{Holding, SetKey};
+use crate::seam::Holding;
 use crate::slabs::{Lease, Slabs};
 
 /// What a shred did for its set.
@@ -35,10 +35,6 @@ pub(crate) enum InsertOutcome {
     Spare,
     /// It counts, and more are needed.
     New,
-    /// It was the last one needed. The set's first try is the caller's to make.
-    Enough(Box<Rebuild>),
-    /// That try is under way, so the shred is of use only if it fails.
-    Rebuilding,
     /// The set has passed its check. The list has those who were found to have sent garbled shreds.
     Rebuilt(Arc<CodedSet>, Vec<ValidatorIndex>),
     /// The verified shreds alone are enough, and they show that the set is badly coded.
@@ -52,41 +48,7 @@ pub(crate) enum InsertOutcome {
 impl InsertOutcome {
     /// Whether the set has taken the shred.
     pub(crate) fn is_useful(&self) -> bool {
-        !matches!(self, Self::Spare | Self::Rebuilding)
-    }
-}
-
-/// The first try to rebuild a set, from just enough shreds. Any thread can make it.
-pub(crate) struct Rebuild {
-    header: VerifiedHeader,
-    shreds: PartialSet,
-    secret: u64,
-}
-
-/// Its result. A set that has failed its check comes back as it was.
-pub(crate) struct Rebuilt {
-    header: VerifiedHeader,
-    result: Result<Arc<CodedSet>, PartialSet>,
-}
-
-impl Rebuilt {
-    pub(crate) fn set(&self) -> SetKey {
-        SetKey::of(&self.header)
-    }
-
-    pub(crate) fn has_passed(&self) -> bool {
-        self.result.is_ok()
-    }
-}
-
-impl Rebuild {
-    pub(crate) fn set(&self) -> SetKey {
-        SetKey::of(&self.header)
-    }
-
-    pub(crate) fn run(self, compute: &dyn Compute) -> Rebuilt {
-        let Self { header, mut shreds, secret } = self;
-        Rebuilt { result: shreds.decode(compute, &header, secret).or(Err(shreds)), header }
+        !matches!(self, Self::Spare)
     }
 }
 
@@ -311,10 +273,6 @@ impl PartialSet {
             return InsertOutcome::New;
         }
         let secret = if is_verified { 0 } else { out.rng().u64(..) };
-        if !self.has_failed {
-            let rebuild = Rebuild { header: *header, shreds: std::mem::take(self), secret };
-            return InsertOutcome::Enough(rebuild.into());
-        }
         out.count_many(
             Counter::GarbledShredSearches,
             (self.search.is_some() && !is_verified).into(),
@@ -322,17 +280,6 @@ impl PartialSet {
         match self.decode(&*env.compute, header, secret) {
             Ok(coded) => self.rebuilt(coded),
             Err(BadCode) => self.failed(out, header),
-        }
-    }
-
-    /// Goes on from the result of the first try, in place of the shreds that went with it.
-    pub(crate) fn take_back(&mut self, out: &mut dyn Port, rebuilt: Rebuilt) -> InsertOutcome {
-        match rebuilt.result {
-            Ok(coded) => self.rebuilt(coded),
-            Err(shreds) => {
-                *self = shreds;
-                self.failed(out, &rebuilt.header)
-            }
         }
     }
 

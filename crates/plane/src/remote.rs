@@ -19,6 +19,7 @@ use kestrel_link::wire::datagram::Datagram;
 use kestrel_link::wire::packet::{Body, Route};
 use kestrel_link::{Link, SWEEP_PERIOD};
 
+use crate::leading::{Ticket, Uncoded};
 use crate::seam::{Core, Handover, Order, Report};
 use crate::shard::Shard;
 
@@ -45,6 +46,8 @@ pub enum Delivery {
     /// It has reached the core, and is this shard's.
     Datagram(Vec<u8>),
     Parsed(Datagram),
+    /// Code this set of the node's own block.
+    Code(Ticket, Uncoded),
 }
 
 impl Delivery {
@@ -55,6 +58,7 @@ impl Delivery {
             self,
             Self::Datagram(_)
                 | Self::Parsed(_)
+                | Self::Code(..)
                 | Self::Order(MapKnown(..) | Purge(_) | Take(..) | Handle(_) | Lend(_))
         )
     }
@@ -90,6 +94,11 @@ pub struct Reports {
 }
 
 impl Reports {
+    /// Whether the core should be woken for them, since a block of its own waits for one.
+    pub fn is_urgent(&self) -> bool {
+        self.reports.iter().any(|it| matches!(it, Report::Coded(..)))
+    }
+
     /// Gives `link` its part, and returns the core's.
     pub fn open(self, link: &mut Link) -> Vec<Report> {
         self.tally.into_iter().for_each(|it| it.add_to(link));
@@ -160,10 +169,6 @@ impl Core for End {
     fn poll_order(&mut self) -> Option<Order> {
         None
     }
-
-    fn takes_job(&mut self, _: Time) -> bool {
-        false
-    }
 }
 
 /// After each batch of inputs, call [`send`](Self::send), [`tick`](Self::tick) and [`flush`](Self::flush).
@@ -220,6 +225,7 @@ impl Remote {
                 (end.env.now, end.env.lateness) = (now.max(made_at), Duration::ZERO);
             }
             Delivery::Order(order) => shard.run(end, |turn| turn.obey(order)),
+            Delivery::Code(ticket, bytes) => end.hear(Report::Coded(ticket, bytes.encode().into())),
             _ if is_held_up => end.port.count(Counter::PacketQueueFull),
             Delivery::Datagram(bytes) => shard.run(end, |turn| turn.receive_datagrams(&[&bytes])),
             Delivery::Parsed(datagram) => shard.run(end, |turn| turn.receive(datagram)),

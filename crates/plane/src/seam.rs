@@ -20,10 +20,10 @@ use kestrel_link::wire::packet::{Body, Packet, Route};
 use kestrel_link::wire::relay_map::RelayMapId;
 use kestrel_link::wire::shred_bitmap::ShredBitmap;
 use kestrel_shred::{
-    CodedSet, Header, SetId, Shred, SignedHeader, Slot, VerifiedHeader, VerifiedShred,
+    CodedSet, EncodedSet, Header, SetId, Shred, SignedHeader, Slot, VerifiedHeader, VerifiedShred,
 };
 
-use crate::job::Job;
+use crate::leading::Ticket;
 use crate::router::Notice;
 use crate::view::View;
 
@@ -46,9 +46,6 @@ pub trait Core {
     }
 
     fn poll_order(&mut self) -> Option<Order>;
-
-    /// Counts one costly step, and says whether that may be handed out as a [`Report::Job`].
-    fn takes_job(&mut self, now: Time) -> bool;
 }
 
 /// Names a set, in a way that is quick to look up.
@@ -207,7 +204,8 @@ pub enum Report {
     Router(Notice),
     /// Packets wait for this relay map, and this member is to be asked for it (R1).
     LacksMap(ValidatorIndex, Slot, RelayMapId),
-    Job(Job),
+    /// A set of this node's own block, for a [`Delivery::Code`](crate::Delivery::Code).
+    Coded(Ticket, Box<EncodedSet>),
 
     Referred(Referral, Handover),
     /// What has become of an answer to a request, or of any whole shred at a node that follows upstreams.

@@ -13,7 +13,7 @@ use kestrel_link::wire::class::{Class, Width};
 use kestrel_link::wire::packet::{Route, UnhashedBarePacket};
 use kestrel_shred::{Header, Place, SetId, Shred, Slot, Unhashed, VerifiedHeader, VerifiedShred};
 
-use crate::partial_set::{InsertOutcome, PartialSet, Rebuilt};
+use crate::partial_set::{InsertOutcome, PartialSet};
 use crate::seam::{Arrivals, Progress, SetKey};
 use crate::slabs::Slabs;
 
@@ -28,8 +28,6 @@ const FEWEST_QUICK_SEARCHES: usize = 2;
 #[expect(clippy::large_enum_variant, reason = "a box would cost each shred one more cache miss")]
 enum Stage {
     Partial(PartialSet),
-    /// It has had enough shreds, and they have gone with a [`Rebuild`](crate::partial_set::Rebuild).
-    Rebuilding,
     /// It is whole or invalid, and needs no shred.
     Closed,
 }
@@ -81,11 +79,9 @@ impl Gathering {
     ) -> InsertOutcome {
         let outcome = match &mut self.stage {
             Stage::Partial(partial) => step(partial, &self.header),
-            Stage::Rebuilding => return InsertOutcome::Rebuilding,
             Stage::Closed => return InsertOutcome::Spare,
         };
         match outcome {
-            InsertOutcome::Enough(_) => self.stage = Stage::Rebuilding,
             InsertOutcome::Rebuilt(ref coded, _) => {
                 assert_eq!(coded.header().id(), self.header.id(), "I3: another set was rebuilt");
                 self.stage = Stage::Closed;
@@ -299,9 +295,9 @@ impl Sets {
         !self.versions(slot, number).is_empty()
     }
 
-    /// Whether a set is being rebuilt; `None` if it is not known.
-    pub(crate) fn is_rebuilding(&self, set: SetKey) -> Option<bool> {
-        self.get(set).map(|it| matches!(it.stage, Stage::Rebuilding))
+    /// Whether this very set is known.
+    pub(crate) fn has(&self, set: SetKey) -> bool {
+        self.get(set).is_some()
     }
 
     /// The checked shreds of a set that is known and not yet rebuilt.
@@ -321,7 +317,7 @@ impl Sets {
         let set = versions.iter_mut().find(|set| shred.claims(&set.header))?;
         let is_useless = match &set.stage {
             Stage::Partial(partial) => partial.has_verified(index),
-            stage => matches!(stage, Stage::Closed),
+            Stage::Closed => true,
         };
         is_useless.then(|| set.note_arrival(&mut self.changed, route, index))?;
         Some((&set.header, set.arrivals.is_direct))
@@ -398,7 +394,7 @@ impl Sets {
             partial.insert_bare(env, out, &self.slabs, header, bare, vetted_from)
         });
         sets.limit_searches(SetKey { slot, number, id }, &outcome, self.quick_searches);
-        Some(outcome).filter(|it| !matches!(it, InsertOutcome::Rebuilding))
+        Some(outcome)
     }
 
     /// Takes the vetted shreds of these senders out of every set, since they have been found to garble.
@@ -428,21 +424,8 @@ impl Sets {
         outcome
     }
 
-    /// Takes the result of rebuilding a set, unless the set has been dropped or begun afresh since.
-    pub(crate) fn finish_rebuild(&mut self, out: &mut dyn Port, rebuilt: Rebuilt) -> InsertOutcome {
-        let key = rebuilt.set();
-        let Some(sets) = self.slots.get_mut(&key.slot) else { return InsertOutcome::Spare };
-        let set = sets.get_mut(key.number, key.id);
-        let Some(set) = set.filter(|set| matches!(set.stage, Stage::Rebuilding)) else {
-            return InsertOutcome::Spare;
-        };
-        set.stage = Stage::Partial(PartialSet::default());
-        let outcome = set.advance(|partial, _| partial.take_back(out, rebuilt));
-        if matches!(outcome, InsertOutcome::Rebuilt(..)) {
-            self.slabs.note_rebuilt(set.header.len as usize);
-        }
-        self.changed.note(set);
-        sets.limit_searches(key, &outcome, self.quick_searches);
-        outcome
+    /// Lets the bound on slabs follow the block bytes that have been rebuilt.
+    pub(crate) fn note_rebuilt(&mut self, bytes: usize) {
+        self.slabs.note_rebuilt(bytes);
     }
 }

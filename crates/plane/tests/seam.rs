@@ -43,10 +43,6 @@ impl Core for Queues {
     fn poll_order(&mut self) -> Option<Order> {
         self.orders.pop_front()
     }
-
-    fn takes_job(&mut self, _: Time) -> bool {
-        false
-    }
 }
 
 /// Node 0 leads, and the shard is node 1's. Slot 0 has just begun.

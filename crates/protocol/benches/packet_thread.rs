@@ -1,7 +1,7 @@
-//! What the packet thread spends on each packet of a fast stream, with workers and without. Run with `just bench`.
+//! What the packet thread spends on each packet of a fast stream. Run with `just bench`.
 //!
 //! A cluster broadcasts some blocks of 8 MB at 15% loss, and the datagrams that reach one node are recorded. Each
-//! sample gives them to a fresh copy of that node. Its jobs are run a batch late and timed apart. The quickest
+//! sample gives them to a fresh copy of that node. The quickest
 //! time of each batch counts, so a busy machine matters little.
 
 #![expect(clippy::disallowed_methods, reason = "a benchmark reads the clock")]
@@ -9,7 +9,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use kestrel_protocol::{Action, Event, Job, Protocol, Time, Uncached, ValidatorIndex, Workers};
+use kestrel_protocol::{Action, Event, Protocol, Time, Uncached, ValidatorIndex};
 use kestrel_testkit::net::{self, Net, Sent};
 
 const NODES: usize = 40;
@@ -20,8 +20,8 @@ const SAMPLES: usize = 15;
 
 #[derive(Default)]
 struct Sample {
-    /// For each batch, the time of the packet thread and that of the workers.
-    times: Vec<[Duration; 2]>,
+    /// For each batch.
+    times: Vec<Duration>,
     sent: usize,
     completed: u32,
 }
@@ -45,52 +45,36 @@ fn main() {
 
     (net.compute, net.now) = (Arc::new(Uncached), datagrams[0].0);
     net.nodes.truncate(RECEIVER);
-    for count in [0, 4] {
-        let mut sample = || {
-            net.add_node();
-            let mut node = net.nodes.pop().expect("it was just added").protocol;
-            node.use_workers(Workers { count, at_any_load: true });
-            let mut sample = Sample::default();
-            let heap = allocation_counter::measure(|| sample = replay(&mut node, &datagrams));
-            assert_eq!(sample.completed, BLOCKS, "the recording completes every block");
-            (sample, heap.count_total)
-        };
-        let samples = Vec::from_iter((0..SAMPLES).map(|_| sample()));
-        let (Sample { times, sent, .. }, allocations) = &samples[0];
-        let [packet_thread, workers] = [0, 1].map(|thread| -> Duration {
-            let quickest =
-                |batch: usize| samples.iter().map(|(it, _)| it.times[batch][thread]).min();
-            (0..times.len()).filter_map(quickest).sum()
-        });
-        println!(
-            "{count} workers: {:?} and {:.2} allocations a packet; for each block {:.2?} on the packet thread, \
-             {:.2?} on workers, {} packets in and {} out",
-            packet_thread / datagrams.len() as u32,
-            *allocations as f64 / datagrams.len() as f64,
-            packet_thread / BLOCKS,
-            workers / BLOCKS,
-            datagrams.len() / BLOCKS as usize,
-            sent / BLOCKS as usize,
-        );
-    }
+    let mut sample = || {
+        net.add_node();
+        let mut node = net.nodes.pop().expect("it was just added").protocol;
+        let mut sample = Sample::default();
+        let heap = allocation_counter::measure(|| sample = replay(&mut node, &datagrams));
+        assert_eq!(sample.completed, BLOCKS, "the recording completes every block");
+        (sample, heap.count_total)
+    };
+    let samples = Vec::from_iter((0..SAMPLES).map(|_| sample()));
+    let (Sample { times, sent, .. }, allocations) = &samples[0];
+    let quickest = |batch: usize| samples.iter().map(|(it, _)| it.times[batch]).min();
+    let time: Duration = (0..times.len()).filter_map(quickest).sum();
+    println!(
+        "{:?} and {:.2} allocations a packet; for each block {:.2?}, {} packets in and {} out",
+        time / datagrams.len() as u32,
+        *allocations as f64 / datagrams.len() as f64,
+        time / BLOCKS,
+        datagrams.len() / BLOCKS as usize,
+        sent / BLOCKS as usize,
+    );
 }
 
 #[inline(never)]
 fn replay(node: &mut Protocol, datagrams: &[(Time, Vec<u8>)]) -> Sample {
-    let (mut sample, mut jobs) = (Sample::default(), Vec::<Job>::new());
+    let mut sample = Sample::default();
     let mut now = datagrams[0].0;
-    // The empty batches are for the last jobs.
-    for batch in datagrams.chunks(BATCH).chain([&[][..]; 2]) {
-        let (began, mut workers) = (Instant::now(), Duration::ZERO);
+    for batch in datagrams.chunks(BATCH) {
+        let began = Instant::now();
         now = batch.last().map_or(now, |(at, _)| *at);
         node.receive_datagrams(now, &Vec::from_iter(batch.iter().map(|(_, it)| it.as_slice())));
-        for job in jobs.drain(..) {
-            let began = Instant::now();
-            let done = job.run(&Uncached);
-            workers += began.elapsed();
-            node.finish_job(now, done);
-        }
-        jobs.extend(std::iter::from_fn(|| node.poll_job()));
         if node.next_deadline() <= now {
             node.tick(now);
         }
@@ -104,7 +88,7 @@ fn replay(node: &mut Protocol, datagrams: &[(Time, Vec<u8>)]) -> Sample {
                 _ => {}
             }
         }
-        sample.times.push([began.elapsed() - workers, workers]);
+        sample.times.push(began.elapsed());
     }
     sample
 }

@@ -29,10 +29,6 @@ pub(crate) const REBUILD: Nanos = 440;
 pub(crate) const LOCATE_ERRORS: Nanos = 1_500;
 /// Coding a set and hashing its tree, for each of its shreds.
 pub(crate) const ENCODE: Nanos = 450;
-/// Handing a job to a worker thread, and taking its result.
-pub(crate) const HAND_OUT: Nanos = 4 * MICRO;
-/// The delay until a sleeping worker thread runs.
-pub(crate) const WAKE_WORKER: Nanos = 50 * MICRO;
 /// Laying out a slot's trees, for each validator.
 pub(crate) const TREES: Nanos = 100;
 /// Agreeing on a key with one peer.

@@ -221,11 +221,6 @@ fn gauges(status: &Status, stats: &Stats) -> Vec<(&'static str, &'static str, f6
             stats.network.send_threads as f64,
         ),
         ("shards", "Shards that handle the node's shreds.", stats.shards as f64),
-        (
-            "worker_threads",
-            "Threads that are checking and rebuilding sets.",
-            stats.worker_threads as f64,
-        ),
         ("flooded", "1 while a flood of junk is being filtered out.", stats.network.flooded.into()),
         ("slow_link", "1 while the link seems much too slow.", stats.network.slow_link.into()),
         (

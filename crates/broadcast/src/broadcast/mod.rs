@@ -7,7 +7,6 @@
 //! | [`on_report`] | a set, from the shard's first report of it to a whole block |
 //! | [`on_packet`] | a packet that the shard cannot settle |
 //! | [`on_message`] | a message among those |
-//! | [`on_job`] | costly steps, when other threads take them |
 //! | [`on_evidence`] | two versions of a slot, to a proof |
 //! | [`on_publish`] | this node's own block |
 //! | [`on_booking`] | the booking of its slot, and those that it keeps for others |
@@ -18,7 +17,6 @@
 mod on_booking;
 mod on_evidence;
 mod on_fingerprints;
-mod on_job;
 mod on_message;
 mod on_packet;
 mod on_publish;
@@ -47,7 +45,6 @@ use crate::fetch::Fetcher;
 use crate::held::Held;
 use crate::ingest::Ingest;
 use crate::ingest::assembly::Regather;
-use crate::jobs::Jobs;
 use crate::leader::Leader;
 use crate::leader::guard::SigningGuard;
 use crate::output::Output;
@@ -83,7 +80,6 @@ pub struct Broadcast {
     partners: Partners,
     evidence: Evidence,
     held: Held,
-    jobs: Jobs,
     /// The slots that the layer above needs to stay in memory.
     pinned: BTreeSet<Slot>,
     /// The bytes of sets that wait in the layer above.
@@ -118,7 +114,6 @@ impl Broadcast {
             partners: Partners::default(),
             evidence: Evidence::default(),
             held,
-            jobs: Jobs::default(),
             pinned: BTreeSet::new(),
             bytes_above: 0,
             sweep_at: link.env.now,

@@ -216,8 +216,6 @@ impl Broadcast {
             has_rival,
         };
         self.ingest.check_new_set(&link.env, header, standing)?;
-        // Every check counts towards the load, so that rebuilding is handed out at the same rate by any route.
-        self.jobs.hands_out(link.env.now);
         let verified = link.signatures.verify_header(&link.env, &mut link.out, from, header)?;
         if !trust.is_named() {
             self.ingest.ration_gaps(&link.env, slot)?;

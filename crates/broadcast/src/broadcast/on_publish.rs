@@ -1,5 +1,6 @@
 //! The way of this node's own block: the checks before it is begun, its bytes, its permit and its signatures.
 
+use bytes::Bytes;
 use kestrel_link::Link;
 use kestrel_link::cluster::auth::NodeKeys;
 use kestrel_link::io::env::Env;
@@ -136,7 +137,7 @@ impl Broadcast {
     }
 
     /// Adds bytes to an open block. Going over the limit on its size aborts it.
-    pub fn append(&mut self, link: &Link, slot: Slot, bytes: &[u8]) -> Result<(), PublishError> {
+    pub fn append(&mut self, link: &Link, slot: Slot, bytes: Bytes) -> Result<(), PublishError> {
         self.leader.append(&link.env, slot, bytes)
     }
 
@@ -217,7 +218,9 @@ impl Broadcast {
             own_slots,
         );
         self.pass_on_notices(env);
-        self.leader.offer_coding(env.now, &mut self.jobs);
+        if let Some(apart) = &mut self.apart {
+            self.leader.hand_out_coding(|ticket, bytes| apart.code(ticket, bytes));
+        }
         outcomes.iter().for_each(|outcome| self.feedback.service.note(env, outcome));
         for slot in requested {
             self.guard.led.insert(slot, self.held.lowest_floor().0.checked_sub(1).map(Slot));

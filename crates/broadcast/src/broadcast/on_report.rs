@@ -12,7 +12,6 @@ use kestrel_shred::{CodedSet, Shred, SignedHeader, VerifiedShred};
 use crate::broadcast::Broadcast;
 use crate::fetch::Trust;
 use crate::ingest::Standing;
-use crate::jobs::Work;
 use crate::output::Output;
 
 impl Broadcast {
@@ -30,7 +29,7 @@ impl Broadcast {
                 let request = Message::Request(out.nonce(env), Request::RelayMap(slot, id));
                 out.send_message(env, peer, &request);
             }
-            Report::Job(job) => self.jobs.push(Work::OfShard(job)),
+            Report::Coded(ticket, set) => self.leader.handle_coded(env.now, ticket, *set),
             Report::Referred(why, came) => self.handle_referred(link, why, came),
             Report::Received { from, route, shred, is_useful } => {
                 if route == Route::Repair && is_useful {

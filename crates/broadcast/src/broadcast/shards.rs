@@ -9,9 +9,10 @@ use kestrel_link::Link;
 use kestrel_link::io::env::Env;
 use kestrel_link::io::port::Port;
 use kestrel_link::io::shard_port::LinkView;
-use kestrel_link::time::{Time, ms};
+use kestrel_link::time::ms;
 use kestrel_link::wire::class::{Class, Width};
 use kestrel_link::wire::datagram::Datagram;
+use kestrel_plane::leading::{Ticket, Uncoded};
 use kestrel_plane::steering::Addressee;
 use kestrel_plane::{Core, Delivery, Order, Remote, Report, Reports, Shard, Turn, View};
 
@@ -35,6 +36,11 @@ pub(super) struct Apart {
 impl Apart {
     fn send(&mut self, class: Class, delivery: Delivery) {
         self.queues[class.shard(self.width)].push(delivery);
+    }
+
+    /// The shards take turns, so that the sets of one batch are coded side by side.
+    pub(super) fn code(&mut self, ticket: Ticket, bytes: Uncoded) {
+        self.queues[ticket.0 as usize % self.width.get()].push(Delivery::Code(ticket, bytes));
     }
 
     fn send_to_all(&mut self, delivery: impl Fn() -> Delivery) {
@@ -91,10 +97,6 @@ impl Core for Inline<'_> {
             }
         }
     }
-
-    fn takes_job(&mut self, now: Time) -> bool {
-        self.0.jobs.hands_out(now)
-    }
 }
 
 pub(super) fn make_view(relay_maps: &mut RelayMaps, ingest: &Ingest, held: &Held) -> View {
@@ -108,7 +110,7 @@ impl Broadcast {
     ///
     /// Unless they `send_themselves`, their runs leave through the link.
     pub fn split(&mut self, link: &mut Link, width: Width, send_themselves: bool) -> Vec<Remote> {
-        assert!(self.may_split(), "the sets have been given away already, or a job has one");
+        assert!(self.apart.is_none(), "the sets have been given away already");
         self.give_orders(link);
         link.env.width = width;
         link.out.lines.set_width(width);
@@ -119,11 +121,6 @@ impl Broadcast {
         let shards = shards.into_iter().map(|it| Remote::new(it, link, send_themselves)).collect();
         self.give_orders(link);
         shards
-    }
-
-    /// Whether it still has one shard, and no job is out.
-    pub fn may_split(&self) -> bool {
-        self.apart.is_none() && self.jobs.are_all_back()
     }
 
     /// Calls `deliver` for each shard that has something waiting, with its number.

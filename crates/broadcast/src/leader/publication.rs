@@ -9,6 +9,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::counters::Counter;
 use kestrel_link::io::env::Env;
@@ -92,7 +93,7 @@ impl Publication {
         }
     }
 
-    pub(super) fn append(&mut self, env: &Env, bytes: &[u8]) {
+    pub(super) fn append(&mut self, env: &Env, bytes: Bytes) {
         self.len += bytes.len();
         self.pieces.append(env.cluster.settings().coding, bytes);
     }
@@ -182,7 +183,7 @@ impl Publication {
         (codes_ahead && self.codable_sets(env) > 0).then(|| env.now + CODING_PAUSE)
     }
 
-    /// How many sets the next batch has. It has none while a job has one of them.
+    /// How many sets the next batch has. It has none while a shard has one of them.
     fn codable_sets(&self, env: &Env) -> usize {
         let set_bytes = env.cluster.settings().coding.set_bytes();
         let full = self.pieces.bytes() / set_bytes;

@@ -39,7 +39,6 @@ use crate::evidence::is_recent;
 use crate::fetch::{Class, Trust, Want};
 use crate::in_order::InOrder;
 use crate::ingest::assembly::Regather;
-use crate::jobs::{Done, Job, Workers};
 use crate::leader::errors::{PublishError, SignerFault};
 use crate::output::Output;
 use crate::serve::Reply;
@@ -159,21 +158,6 @@ impl Standalone {
         self.at(now, |broadcast, link| broadcast.hear(link, reports));
     }
 
-    /// Says what the driver has for running jobs. It must then drain [`Self::poll_job`] after each input.
-    pub fn use_workers(&mut self, workers: Workers) {
-        self.broadcast.use_workers(workers);
-    }
-
-    /// The next job, which any thread may run.
-    pub fn poll_job(&mut self) -> Option<Job> {
-        self.broadcast.poll_job()
-    }
-
-    /// Takes the result of a job. Results may come in any order.
-    pub fn finish_job(&mut self, now: Time, done: Done) {
-        self.at(now, |broadcast, link| broadcast.finish_job(link, done));
-    }
-
     /// When [`tick`](Self::tick) is next needed.
     pub fn next_deadline(&self) -> Time {
         self.broadcast.next_deadline(&self.link)
@@ -290,8 +274,7 @@ impl Standalone {
         slot: Slot,
         bytes: Bytes,
     ) -> Result<(), PublishError> {
-        self.at(now, |broadcast, link| broadcast.append(link, slot, &bytes))
-            .map(|()| self.tick(now))
+        self.at(now, |broadcast, link| broadcast.append(link, slot, bytes)).map(|()| self.tick(now))
     }
 
     /// See [`Broadcast::finish`].

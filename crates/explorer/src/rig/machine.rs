@@ -85,8 +85,8 @@ impl Machine {
             .map(|(archive, it)| History { archive, local_limit_bytes: it.limit_bytes });
         let (handle, mut stepped) =
             SteppedNode::start(config, rng.u64(..), Arc::new(Uncached), now, WallOffset(0))?;
-        if plan.hands_out_jobs() {
-            stepped.hand_out_jobs();
+        if plan.has_shards() {
+            stepped.split_in_place(kestrel_testkit::net::four_shards());
         }
         if plan.may_forget(node) {
             stepped.set_segment_bytes(FORGETTING_SEGMENT_BYTES);

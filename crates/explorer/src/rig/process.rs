@@ -18,7 +18,7 @@ pub enum Thread {
     Archiver,
 }
 
-const THREADS: [Thread; 12] = [
+const THREADS: [Thread; 10] = [
     Thread::Packets,
     Thread::Worker(Worker::Write),
     Thread::Worker(Worker::Serve),
@@ -29,15 +29,7 @@ const THREADS: [Thread; 12] = [
     Thread::Worker(Worker::Sign),
     Thread::Scrub,
     Thread::Archiver,
-    Thread::Worker(Worker::OldestJob),
-    Thread::Worker(Worker::NewestJob),
 ];
-
-/// The last two run jobs, which touch nothing, so it does not matter whether they go first within an instant.
-const MAY_GO_FIRST: usize = THREADS.len() - 2;
-
-/// The longest that one of the protocol's jobs takes.
-const JOB_MS: u64 = 10;
 
 /// The longest that a signer takes for one signature.
 const SIGNER_MS: u64 = 10;
@@ -87,7 +79,6 @@ impl Process {
                         }
                         Worker::Write | Worker::Serve | Worker::Read => latency.disk_ms,
                         Worker::Sign => SIGNER_MS,
-                        Worker::OldestJob | Worker::NewestJob => JOB_MS,
                     };
                     *due = now + ms(rng.u64(..=longest));
                 }
@@ -99,7 +90,7 @@ impl Process {
 
     /// Takes one of the threads whose time has come.
     pub fn take_due(&mut self, rng: &mut Rng, now: Time) -> Option<Thread> {
-        let first = rng.usize(..MAY_GO_FIRST);
+        let first = rng.usize(..THREADS.len());
         let index = (first..THREADS.len()).chain(0..first).find(|&it| self.due[it] <= now)?;
         self.due[index] = Time::NEVER;
         Some(THREADS[index])

@@ -12,7 +12,7 @@ pub enum Accepted {
     ShredRepaired,
     Evidence,
     Message,
-    /// A higher layer or a job has been given the packet, and its outcome is counted later.
+    /// A higher layer has been given the packet, and its outcome is counted later.
     PassedUp,
 }
 

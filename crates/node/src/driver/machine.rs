@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use kestrel_protocol::{Event, Greeting, Job, Parcel, Query, ReceivedVote, Time, Train, Write};
+use kestrel_protocol::{Event, Greeting, Parcel, Query, ReceivedVote, Time, Train, Write};
 
 use super::core::Host;
 use crate::clock::Clock;
@@ -24,7 +24,6 @@ use crate::quic::Lender;
 use crate::serving::Serving;
 use crate::shards::Shards;
 use crate::stats::{NetworkStats, Stats};
-use crate::workers::WorkerPool;
 
 /// What the packet thread owns of the machine that it runs on.
 pub(crate) struct Machine {
@@ -41,7 +40,6 @@ pub(crate) struct Machine {
     pub(crate) moves: MovesRecord,
     pub(crate) keeper_file: KeeperFile,
     pub(crate) backing: Backing,
-    pub(crate) workers: WorkerPool,
     pub(crate) quic: Lender,
 }
 
@@ -122,10 +120,6 @@ impl Host for Machine {
         self.disk_mut().query(query);
     }
 
-    fn run_job(&mut self, now: Time, job: Job) {
-        self.workers.run(now, job);
-    }
-
     fn run_keeper_task(&mut self, task: kestrel_protocol::KeeperTask) {
         self.keeper_file.run(task);
     }
@@ -195,7 +189,6 @@ impl Host for Machine {
             stats.history = disk.history();
         }
         stats.shards = self.shards.count();
-        stats.worker_threads = self.workers.threads();
         stats.clock_steps = self.clock.steps();
     }
 }

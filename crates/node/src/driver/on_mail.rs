@@ -26,7 +26,6 @@ impl<H: Host> Core<H> {
             Mail::Command(command, _place) => self.handle_command(command),
             Mail::Disk(result) => self.handle_disk_result(result),
             Mail::Served(reply) => self.protocol.alone().send_reply(self.now, reply),
-            Mail::Job(done) => self.protocol.finish_job(self.now, done),
             Mail::Kept(result) => {
                 self.warnings.note_keeper_file(self.now, result.as_ref().err());
                 self.protocol.end_keeper_task(self.now, result)

@@ -79,7 +79,6 @@ pub(crate) struct Plan {
 pub(crate) struct Shards {
     plan: Option<Plan>,
     demand: Demand,
-    is_outgrown: bool,
     ends: Vec<End>,
     threads: Joiner,
 }
@@ -91,18 +90,9 @@ impl Shards {
         shards
     }
 
-    /// Whether the node is about to take several shards, and so should hand out no more jobs.
-    pub(crate) fn is_outgrown(&self) -> bool {
-        self.is_outgrown && self.plan.is_some()
-    }
-
     /// Takes several shards once the load calls for them. If the system refuses a thread, the node goes on with one.
     pub(crate) fn follow_demand(&mut self, now: Time, protocol: &mut Layers) {
-        if self.plan.is_none() {
-            return;
-        }
-        self.is_outgrown |= self.demand.is_too_high(now, protocol.counters());
-        if self.is_outgrown && protocol.broadcast().may_split() {
+        if self.plan.is_some() && self.demand.is_too_high(now, protocol.counters()) {
             match self.start(protocol) {
                 Ok(()) => tracing::info!(shards = self.count(), "blocks have outgrown one shard"),
                 Err(error) => tracing::warn!(%error, "cannot start threads for several shards"),

@@ -168,8 +168,9 @@ impl ShardThread {
     fn finish_turn(&mut self) {
         if let Some(reports) = self.shard.tick(self.setting.clock.now()) {
             // The packet thread is gone only if the node is stopping.
+            let (is_urgent, mailer) = (reports.is_urgent(), &self.setting.mailer);
             _ = self.reports.send(reports);
-            self.setting.mailer.knock();
+            if is_urgent { mailer.wake() } else { mailer.knock() }
         }
         let Some(outbox) = &mut self.outbox else { return };
         let (cluster, now) = self.shard.addressed_by();

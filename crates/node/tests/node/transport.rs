@@ -5,7 +5,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::time::Duration;
 
-use kestrel_node::protocol::{Counter, PublishError, Transmit};
+use kestrel_node::protocol::{PublishError, Transmit};
 use kestrel_node::shred::{Lane, Lanes, PublicKey};
 use kestrel_node::{
     Block, BlockRef, Cluster, Config, Deliveries, Delivery, Error, Event, Hook, Node, NotCurrent,
@@ -60,63 +60,6 @@ async fn publish(nodes: &[Transport], number: u64, bytes: &[u8]) -> Result<Block
 async fn next_block(deliveries: &mut Deliveries) -> Result<Block, Error> {
     let Delivery::Block(block) = deliveries.next().await? else { panic!("a block was missed") };
     Ok(block)
-}
-
-#[test]
-fn worker_threads_start_only_for_a_burst_of_sets_and_end_after_it() {
-    let mut rig = under_consensus(2);
-    rig.file.protocol.coding = "1:1".parse().unwrap();
-    let nodes = [0, 1].map(|index| start_with(&rig, index, |it| it.max_worker_threads = 2));
-    run(async {
-        let small = publish(&nodes, 1, b"small").await?;
-        nodes[1].fetch_block(small.id).await?;
-        assert_eq!(nodes[1].stats().await?.worker_threads, 0);
-        // The sets wait for their slot to be opened, and are then handled in one instant on a machine of any speed.
-        let mut number = 1;
-        while nodes[1].stats().await?.protocol[Counter::WorkerJobs] == 0 {
-            number += 1;
-            let bytes = contents(600_000, number as u8);
-            let name = publish(&nodes[..1], number, &bytes).await?;
-            nodes[1].open_slot(name.slot, nodes[0].key()).await?;
-            assert!(nodes[1].fetch_block(name.id).await?.to_vec() == bytes);
-        }
-        while nodes[1].stats().await?.worker_threads > 0 {
-            pause().await;
-        }
-        Ok(())
-    });
-}
-
-/// Keeps its node behind. It is slow, and sends the node a short datagram for each that arrives and some more.
-struct Treadmill;
-
-impl Hook for Treadmill {
-    fn incoming(&mut self, wire: &mut Wire, datagrams: &[&[u8]]) {
-        let own = wire.protocol().cluster().address(wire.protocol().me().unwrap(), wire.now());
-        let socket = std::net::UdpSocket::bind((own.ip(), 0)).unwrap();
-        (0..(2 * datagrams.len()).min(128)).for_each(|_| _ = socket.send_to(b"?", own));
-        std::thread::sleep(Duration::from_millis(4));
-        wire.deliver(datagrams);
-    }
-}
-
-#[test]
-fn a_node_that_falls_behind_gets_workers_however_few_sets_it_has_handled() {
-    let rig = under_consensus(2);
-    let slow = |it: &mut Config| {
-        (it.max_worker_threads, it.flood_filter_threads) = (1, 1);
-        it.hook = Some(Box::new(Treadmill));
-    };
-    let nodes = [start_with(&rig, 0, |_| {}), start_with(&rig, 1, slow)];
-    run(async {
-        let mut number = 0;
-        while nodes[1].stats().await?.protocol[Counter::WorkerJobs] == 0 {
-            number += 1;
-            let name = publish(&nodes, number, b"small").await?;
-            assert_eq!(nodes[1].fetch_block(name.id).await?.to_vec(), b"small");
-        }
-        Ok(())
-    });
 }
 
 #[test]

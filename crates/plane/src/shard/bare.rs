@@ -54,11 +54,13 @@ impl Turn<'_> {
         } else if now >= live.end {
             return Err(DropReason::ShredLate);
         }
-        match self.shard.sets.is_rebuilding(SetKey { slot, number, id }) {
-            Some(false) => self.vet(came, bare),
+        if self.shard.sets.has(SetKey { slot, number, id }) {
+            self.vet(came, bare)
+        } else if self.shard.sets.has_number(slot, number) {
             // A bare shred proves nothing against its leader. Its relay has the whole one.
-            None if self.shard.sets.has_number(slot, number) => Err(DropReason::ShredOtherVersion),
-            _ => self.park_bare(Awaited::Set(id), came),
+            Err(DropReason::ShredOtherVersion)
+        } else {
+            self.park_bare(Awaited::Set(id), came)
         }
     }
 

@@ -23,7 +23,6 @@ use kestrel_link::wire::class::Width;
 use kestrel_link::wire::packet::Route;
 use kestrel_shred::VerifiedShred;
 
-use crate::header_checks::HeaderChecks;
 use crate::parked::{Awaited, Parked, Waiting};
 use crate::router::{self, Notice, Router};
 use crate::seam::{Core, Handover, Loan, Order, Pushed, Report, SetKey};
@@ -46,7 +45,6 @@ pub struct Shard {
     router: Box<dyn Router>,
     sets: Sets,
     parked: Parked,
-    header_checks: HeaderChecks,
     /// A forger gets one check here. Its new sets then go to the core, which has a budget for it.
     signatures: SignatureBudget,
     /// Until when bare shreds are vetted as they arrive.
@@ -65,7 +63,7 @@ impl Shard {
         Self::with(Portion::All, router::for_cluster(cluster, &view), view)
     }
 
-    /// Gives all sets to `width` new shards, which share this one's budgets. No job may be out.
+    /// Gives all sets to `width` new shards, which share this one's budgets.
     ///
     /// This one still sends what it has queued. Its next turn hands over the packets that were parked.
     pub fn split(&mut self, cluster: &Cluster, width: Width) -> Vec<Self> {
@@ -90,7 +88,6 @@ impl Shard {
             view,
             sets: Sets::default(),
             parked: Parked::default(),
-            header_checks: HeaderChecks::default(),
             signatures: SignatureBudget::default(),
             vets_until: Time(0),
             pushed: Pushed::default(),

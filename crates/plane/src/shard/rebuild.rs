@@ -7,18 +7,15 @@ use kestrel_link::io::counters::Counter;
 use kestrel_link::io::outcome::{Accepted, DropReason};
 use kestrel_shred::{CodedSet, SignedHeader};
 
-use crate::job::{Done, Job, Product, Work};
-use crate::parked::Awaited;
-use crate::partial_set::{InsertOutcome, Rebuild, Rebuilt};
+use crate::partial_set::InsertOutcome;
 use crate::seam::{Arrivals, Report, SetKey, is_fed};
 use crate::shard::{Outcome, Turn};
 
 impl Turn<'_> {
     pub(super) fn act_on(&mut self, outcome: InsertOutcome) -> Outcome {
         match outcome {
-            InsertOutcome::Spare | InsertOutcome::Rebuilding => return Err(DropReason::ShredSpare),
+            InsertOutcome::Spare => return Err(DropReason::ShredSpare),
             InsertOutcome::New | InsertOutcome::Garbled => {}
-            InsertOutcome::Enough(rebuild) => self.rebuild(rebuild),
             InsertOutcome::Rebuilt(coded, garblers) => self.handle_rebuilt(coded, garblers),
             InsertOutcome::Invalid(header) => {
                 self.report_progress(&header);
@@ -29,47 +26,10 @@ impl Turn<'_> {
         Ok(Accepted::ShredNew)
     }
 
-    /// Rebuilds a set that has just got enough shreds, or hands that out.
-    fn rebuild(&mut self, rebuild: Box<Rebuild>) {
-        let now = self.core.env().now;
-        if self.core.takes_job(now) {
-            self.shard.parked.begin_wait(now, rebuild.set().id);
-            self.tell(Report::Job(Job(Work::Rebuild(rebuild))));
-        } else {
-            self.finish_rebuild(rebuild.run(&*self.core.env().compute));
-        }
-    }
-
-    fn finish_rebuild(&mut self, rebuilt: Rebuilt) {
-        let outcome = self.shard.sets.finish_rebuild(self.core.port().1, rebuilt);
-        _ = self.act_on(outcome);
-    }
-
-    /// Takes the result of a job, and goes on with the packets that have waited for it.
-    pub fn finish_job(&mut self, done: Done) {
-        match done.0 {
-            Product::Checked(checked) => {
-                let (set, packet) = self.shard.header_checks.end(*checked);
-                self.shard.release(Awaited::Set(set));
-                self.take_packet(packet);
-                self.shard.header_checks.forget_verdict();
-            }
-            Product::Rebuilt(rebuilt) => {
-                let set = rebuilt.set().id;
-                if !rebuilt.has_passed() {
-                    self.shard.release(Awaited::Set(set));
-                } else if !self.shard.header_checks.is_under_way(set) {
-                    // They waited in case the set failed. Any that have yet to be verified may be owed to others, and stay.
-                    drop(self.shard.parked.release(Awaited::Set(set)));
-                }
-                self.finish_rebuild(*rebuilt);
-            }
-        }
-    }
-
     fn handle_rebuilt(&mut self, coded: Arc<CodedSet>, garblers: Vec<ValidatorIndex>) {
         let header = coded.header();
         self.out().count(Counter::RebuiltSets);
+        self.shard.sets.note_rebuilt(header.len as usize);
         // A set that had to be repaired is too late to be of use to the leaves.
         if let Some(arrivals) =
             self.report_progress(header).filter(|it| !it.is_direct && !it.repaired)

@@ -2,17 +2,15 @@
 
 use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::counters::Counter;
-use kestrel_link::io::outcome::{Accepted, DropReason};
+use kestrel_link::io::outcome::Accepted;
 use kestrel_link::io::outputs::IP_UDP_BYTES;
 use kestrel_link::wire::packet::Route;
-use kestrel_shred::{Shred, SignedHeader, VerifiedHeader, VerifiedShred};
+use kestrel_shred::{Shred, SignedHeader, VerifiedShred};
 
-use crate::job::{Job, Work};
 use crate::parked::Awaited;
-use crate::partial_set::InsertOutcome;
 use crate::router::UnknownMap;
 use crate::seam::{Handover, Report, SetKey};
-use crate::shard::{Outcome, Shard, Turn};
+use crate::shard::{Outcome, Turn};
 
 impl Turn<'_> {
     /// Returns `None` if the shred is the core's business.
@@ -23,9 +21,7 @@ impl Turn<'_> {
         shred: &Shred,
     ) -> Option<Outcome> {
         let header = shred.signed_header();
-        if self.shard.header_checks.is_under_way(header.id()) && self.park_for_set(came, header) {
-            return Some(Ok(Accepted::ShredParked));
-        } else if route == Route::Repair {
+        if route == Route::Repair {
             return None;
         } else if let Some(known) = self.shard.sets.header_of(shred) {
             let verified = known.admit(shred.clone()).expect("it was found by its set id");
@@ -33,10 +29,8 @@ impl Turn<'_> {
         }
         self.may_admit(came.from, header).then(|| {
             self.tell(Report::Unknown(came.from, shred.clone()));
-            // A packet that has gone with a job is counted when it comes back.
-            let Some(header) = self.check_header(came, route, header)? else {
-                return Ok(Accepted::PassedUp);
-            };
+            let (env, out) = self.core.port();
+            let header = self.shard.signatures.verify_header(env, out, came.from, header)?;
             let verified = header.admit(shred.clone()).expect("the header is the shred's own");
             let is_new = self.shard.sets.enter(header);
             self.tell(Report::Seen(route, verified.clone()));
@@ -58,36 +52,6 @@ impl Turn<'_> {
             && env.cluster.allows(header, env.cluster.max_block_bytes(slot))
             && (sets.has_slot(slot) || may_begin())
             && !sets.has_rival(header)
-    }
-
-    /// Checks the signature of a new set. Returns `None` if that has been handed out, along with the packet.
-    fn check_header(
-        &mut self,
-        came: &Handover,
-        route: Route,
-        header: &SignedHeader,
-    ) -> Result<Option<VerifiedHeader>, DropReason> {
-        let takes_job = self.core.takes_job(self.core.env().now);
-        let (env, out) = self.core.port();
-        let Shard { header_checks: checks, signatures, .. } = &mut *self.shard;
-        // By other routes a set's shreds come all together, and parking them costs as much as the check.
-        let may_wait = matches!(route, Route::Tree(_) | Route::Head(_)) && checks.may_begin();
-        // Every check counts towards the load, so that rebuilding is handed out at the same rate by any route.
-        if takes_job && may_wait {
-            let check = checks.begin(env.cluster.id(), *header, came.packet.clone());
-            self.shard.parked.begin_wait(env.now, header.id());
-            self.tell(Report::Job(Job(Work::CheckHeader(check.into()))));
-            return Ok(None);
-        }
-        match checks.verdict_on(header) {
-            Some(verdict) => signatures.check(env, out, came.from, || verdict).map(Some),
-            None => signatures.verify_header(env, out, came.from, header).map(Some),
-        }
-    }
-
-    /// Keeps a member's packet while a job has its set, and returns whether there was room for it.
-    fn park_for_set(&mut self, came: &Handover, header: &SignedHeader) -> bool {
-        !came.from.is_guest() && self.park(Awaited::Set(header.id()), came)
     }
 
     /// Keeps a packet until `awaited` comes, and returns whether there was room for it.
@@ -114,8 +78,6 @@ impl Turn<'_> {
         let is_useful = outcome.is_useful();
         if is_useful {
             out.note_heard(env, from);
-        } else if matches!(outcome, InsertOutcome::Rebuilding) {
-            self.park_for_set(came, &header);
         }
         if route == Route::Push && is_useful {
             let pushed = &mut self.shard.pushed;

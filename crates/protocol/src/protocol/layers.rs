@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kestrel_broadcast::jobs::{Done, Job, Workers};
 use kestrel_broadcast::leader::errors::SignerFault;
 use kestrel_broadcast::tree::summary::FirstWaveSummary;
 use kestrel_broadcast::{Broadcast, Delivery, Remote, Reports, Stepping};
@@ -75,23 +74,6 @@ impl Protocol {
     pub fn hear(&mut self, now: Time, reports: Reports) {
         self.advance_to(now);
         self.broadcast.hear(&mut self.link, reports);
-        self.take_outputs();
-    }
-
-    /// Says what the driver has for running jobs. It must then drain [`Self::poll_job`] after each input.
-    pub fn use_workers(&mut self, workers: Workers) {
-        self.broadcast.use_workers(workers);
-    }
-
-    /// The next job, which any thread may run.
-    pub fn poll_job(&mut self) -> Option<Job> {
-        self.broadcast.poll_job()
-    }
-
-    /// Takes the result of a job. Results may come in any order.
-    pub fn finish_job(&mut self, now: Time, done: Done) {
-        self.advance_to(now);
-        self.broadcast.finish_job(&mut self.link, done);
         self.take_outputs();
     }
 

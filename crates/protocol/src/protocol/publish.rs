@@ -74,7 +74,7 @@ impl Protocol {
         bytes: Bytes,
     ) -> Result<(), PublishError> {
         self.advance_to(now);
-        self.broadcast.append(&self.link, slot, &bytes).map(|()| self.tick(now))
+        self.broadcast.append(&self.link, slot, bytes).map(|()| self.tick(now))
     }
 
     /// Names the members that are sent an open block directly, after the next leader.
