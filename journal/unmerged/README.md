@@ -9,4 +9,3 @@ Apply each with `git apply --3way`.
 | `end-the-turn.patch` | A leader ends its turn after each batch of direct sets, so that those leave while the next is coded. | [Its gain was not measured](../price-of-a-hop.md). |
 | `law.patch` | [The one control law](../law.md): `d0a676f8`, against `cced5d6b`. Its own page has the steps that are left. | Six tests fail, votes miss their aim, and `allowance` is at 907 ms. |
 | `answers-in-shards.patch` | A shard takes a burst of answers to repair by itself (`80ebdaae`). | It has not been measured, nor run on real nodes. |
-| `refusals-near-a-start.patch` | The explorer's model learns two refusals of a final root that seeds 8659936250 and 25840805300 met at `9739ceb6` (`786a9429`). | It excuses more than the model did, so it needs a second reader. |

@@ -79,6 +79,7 @@ pub enum Event {
     Rooted(BlockRef),
     /// A root that the client asked for, and that had to be fetched first, turned out not to
     /// descend from the current root, or was replaced by the client before any peer had shown it.
+    /// A final root is refused too if the chain has since begun at a later start.
     RootRefused(BlockRef),
     /// The block is on a fork that lost to the root, and is gone from memory and disk.
     Pruned(BlockRef),
