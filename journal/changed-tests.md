@@ -255,7 +255,7 @@ A model that wrote none of them read the changes from `706a8ff4` to `ac70d9de`, 
 | the test kit's `Net` | A datagram too long for its own sender was dropped as if lost, where an assertion had failed. | Assert it again. |
 | the script of a peer in `guests_and_archive` | It skipped a malformed datagram. | Fail on it again. |
 | the audit's probe | It read only the first 8 bytes of the answer. | Check the length too. |
-| the outsider's flood in scenarios | It spoils the head's tag, so no shred of it is hashed. The audit's flood does alter recorded datagrams, and is as dear as before. | Open: keep the head, and alter the shred. |
+| the outsider's flood in scenarios | It spoils the head's tag, so no shred of it is hashed. The audit's flood does alter recorded datagrams, and is as dear as before. | Its shreds now have valid heads and false tags of their own. |
 
 | changed with the design | verdict |
 | --- | --- |

@@ -146,12 +146,18 @@ impl Flood {
             }
         };
         if self.outsider {
-            // Half of an outsider's packets claim to come from the validator whose place it has
-            // taken.
-            let mut packet = out.authenticator.seal(ValidatorIndex(to as u32), body);
-            packet.head.tag = rng.u64(..);
-            packet.head.sender =
-                if rng.bool() { packet.head.sender } else { KeyPrefix(rng.u64(..)) };
+            let peer = ValidatorIndex(to as u32);
+            let mut packet = out.authenticator.seal(peer, body);
+            if let Body::Shred(..) = packet.frames[0].body {
+                // An overheard head stays valid over any other shred, which must be hashed to be refused.
+                packet.frames[0].tag = rng.u64(..);
+                packet = out.authenticator.reseal(peer, packet);
+            } else {
+                // Half of the requests claim to come from the validator whose place it has taken.
+                packet.head.tag = rng.u64(..);
+                packet.head.sender =
+                    if rng.bool() { packet.head.sender } else { KeyPrefix(rng.u64(..)) };
+            }
             out.send(to, packet);
         } else {
             out.seal_alone(to, body);

@@ -161,6 +161,19 @@ fn a_flood_is_authentic_only_from_an_insider() {
     assert!((250..350).contains(&requests) && (250..350).contains(&(bodies.len() - requests)));
 }
 
+#[test]
+fn the_shreds_of_an_outsiders_flood_cannot_be_refused_by_their_heads() {
+    let mut bench = Bench::new("kind = 'flood'\npps = 900\noutsider = true\ncount = 1");
+    let sent = bench.sent_until(SECOND);
+    let has_valid_head = |(to, traffic): &&(usize, Traffic)| {
+        let keys = Authenticator::new(&bench.cluster, bench.script.test_key(*to));
+        matches!(traffic, Traffic::Datagram(it) if keys.open_head(&bench.cluster, Time(0), it).is_some())
+    };
+    let passed = Vec::from_iter(sent.iter().filter(has_valid_head));
+    assert!((250..350).contains(&passed.len()), "{}", passed.len());
+    assert!(passed.iter().all(|it| matches!(it.1.body(), Some(Body::Shred(..)))));
+}
+
 // Bug 63.
 #[test]
 fn a_flood_asks_each_peer_by_the_clock_that_the_honest_node_has_been_told() {
