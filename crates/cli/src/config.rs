@@ -80,6 +80,8 @@ pub struct NodeFile {
     #[serde(default)]
     allow_forgetting: bool,
     #[serde(default)]
+    await_start: bool,
+    #[serde(default)]
     pub api: Api,
     metrics: Option<Metrics>,
     #[serde(default)]
@@ -249,6 +251,7 @@ impl NodeFile {
         config.trusted_upstreams = self.trusted_upstreams.clone();
         config.link_mbit = self.link_mbit;
         config.allow_forgetting = self.allow_forgetting;
+        config.await_start = self.await_start;
         config.max_root_age = self.max_root_age_ms.map(Duration::from_millis);
         config.socket_buffer_bytes = self.socket_buffer_bytes.unwrap_or(config.socket_buffer_bytes);
         config.offloads = self.offloads.unwrap_or(config.offloads);

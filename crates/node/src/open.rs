@@ -69,6 +69,9 @@ pub(crate) fn open(
         store.expect_forgetting();
         protocol.allow_forgetting();
     }
+    if config.await_start {
+        protocol.await_start();
+    }
     protocol.declare_link(config.link_mbit);
     if let Some(age) = config.max_root_age {
         protocol.set_max_root_age(age);

@@ -1,7 +1,7 @@
 //! The gRPC status code for each of the node's errors, as the .proto lists them.
 
 use kestrel_node::protocol::RootError;
-use kestrel_node::{Error, TakeoverError, VoteError};
+use kestrel_node::{Error, TakeoverError, Transport, VoteError};
 use kestrel_protocol::{BadCluster, PublishError};
 use tonic::metadata::MetadataValue;
 use tonic::{Code, Status};
@@ -20,6 +20,20 @@ pub(super) fn refusal(error: Error) -> Status {
         refusal.metadata_mut().insert(RETRY_AFTER_KEY, (wait.as_millis() as u64 + 1).into());
     }
     refusal
+}
+
+/// The refusal for [`PublishError::NotReady`], with the cause from the node's status.
+pub(super) async fn not_ready_to_lead(node: &Transport) -> Status {
+    let plain = refusal(PublishError::NotReady.into());
+    match node.status().await.map(|it| it.readiness) {
+        Ok(Err(why)) => Status::new(
+            plain.code(),
+            format!(
+                "this node has not been ready since it started, and does not lead until then: {why}"
+            ),
+        ),
+        _ => plain,
+    }
 }
 
 /// Marks the refusal of a call that has made no block which any node can complete.

@@ -19,9 +19,8 @@ pub enum PublishError {
     )]
     NoEpoch(Slot),
     #[error(
-        "this node has not been ready since it started, and does not lead until then; name the last final block \
-         or cut (SetRoot, set_root, set_cut or `kestrel set-root`), which counts only if it is not before the \
-         node's own root, and see `kestrel status` for anything else that it lacks"
+        "this node has not been ready since it started, and does not lead until then; its status (`kestrel status`) \
+         says whether it lacks the root (SetRoot, or `kestrel set-root`), an epoch, its transport key or its peers' settings"
     )]
     NotReady,
     #[error("slot {0} is too far off; a block may be begun 1.5 s before its slot")]

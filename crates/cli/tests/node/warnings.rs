@@ -42,3 +42,18 @@ async fn both_ends_name_the_key_of_a_follower_that_is_not_allowed() {
     warns(&net, 0, &format!("[feed] does not allow the follower {}", key(&net, 1))).await;
     warns(&net, 1, &format!("that its [feed] allows the key {}", key(&net, 1))).await;
 }
+
+// Bug 2035.
+#[tokio::test]
+async fn a_refused_publish_names_what_the_node_lacks() {
+    let mut net = Devnet::init(1, 0);
+    let other = net.run("keygen other.key").ok();
+    let entry = format!("transport_key = \"{}\"\nstake =", other.trim());
+    net.edit("validators.toml", "stake =", &entry);
+    net.start(0);
+    let client = net.up(0).await;
+    let refusal = client.publish(own_slot(&client).await, None, "a block").await.unwrap_err();
+    assert_eq!(refusal.code(), kestrel_api::Code::Unavailable);
+    let text = refusal.message();
+    assert!(text.contains("lists another transport key") && !text.contains("set-root"), "{text}");
+}

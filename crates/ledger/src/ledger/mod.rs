@@ -79,6 +79,8 @@ pub struct Ledger {
     finality: Finality,
     records: Records,
     forgetting: Forgetting,
+    /// Whether a node without a root leaves old blocks alone until it is told of one.
+    waits_to_be_told: bool,
     /// By how many held blocks the store is extending each chain backwards.
     extensions: PerLane<usize>,
     equivocations: Equivocations,
@@ -130,6 +132,7 @@ impl Ledger {
             finality: Finality::new(link.env.lanes()),
             records: Records::new(&recovered),
             forgetting: Forgetting::default(),
+            waits_to_be_told: false,
             extensions: PerLane::new(link.env.lanes(), |_| 0),
             equivocations: Equivocations::default(),
             versions: Versions::new(take(&mut recovered.witnessed)),

@@ -8,6 +8,7 @@ use kestrel_shred::{BlockRef, Lane, Slot};
 use crate::io::action::Event;
 use crate::ledger::Ledger;
 use crate::ledger::Naming;
+use crate::readiness::named_roots::NamedRoots;
 use crate::sync::wants::Reason;
 
 impl Ledger {
@@ -69,6 +70,17 @@ impl Ledger {
         starts.retain(|it| link.env.lanes().lane_of(it.slot) != lane);
         starts.extend(start);
         starts.sort();
+    }
+
+    /// Has a node without a root fetch no old block unasked, until it is given a start or a root, or told that there is none.
+    pub fn await_start(&mut self) {
+        self.waits_to_be_told = true;
+    }
+
+    pub(super) fn awaits_start(&self) -> bool {
+        self.waits_to_be_told
+            && !self.has_root()
+            && !self.readiness.roots.values().any(NamedRoots::has_any)
     }
 
     /// Whether the node has a root, or is writing its first.

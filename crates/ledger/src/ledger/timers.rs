@@ -139,6 +139,7 @@ impl Ledger {
             equivocations: &self.equivocations,
             long_over: self.status_poller.reached_by(now - ms(settings.repair_delay_ms.into())),
             first_to_fill: self.first_to_fill(link),
+            awaits_start: self.awaits_start(),
             room,
             bulk_rule: &bulk_rule,
         };

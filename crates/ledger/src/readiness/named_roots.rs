@@ -117,7 +117,7 @@ impl NamedRoots {
     }
 
     /// Whether a root, or the lack of one, has been named.
-    pub(super) fn has_any(&self) -> bool {
+    pub(crate) fn has_any(&self) -> bool {
         self.has_any
     }
 

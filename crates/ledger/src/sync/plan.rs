@@ -54,6 +54,8 @@ pub struct Planner<'a> {
     /// The peers have long had blocks of this slot or later ones.
     pub long_over: Option<Slot>,
     pub first_to_fill: Slot,
+    /// Whether the client has yet to say where the chain starts, so that only what it names is fetched by id.
+    pub awaits_start: bool,
     pub room: Room,
     pub bulk_rule: &'a BulkRule,
 }
@@ -372,6 +374,8 @@ impl Planner<'_> {
         let (now, schedule) = (self.env.now, self.env.schedule());
         let is_reached = Some(slot) <= schedule.running(now) || schedule.live(slot).contains(&now);
         let has_room = trust >= Trust::Backed || self.forks.versions(slot) < MAX_VERSIONS;
-        is_reached && slot >= self.forks[slot].first_slot() && has_room
+        let is_needed =
+            slot >= self.forks[slot].first_slot() && (trust.is_named() || !self.awaits_start);
+        is_reached && is_needed && has_room
     }
 }

@@ -85,6 +85,11 @@ impl Protocol {
         self.take_outputs();
     }
 
+    /// Has a node without a root fetch no old block unasked, until it is given a start or a root, or told that there is none.
+    pub fn await_start(&mut self) {
+        self.ledger.await_start();
+    }
+
     /// Lets [`forget_before`](Self::forget_before) succeed.
     pub fn allow_forgetting(&mut self) {
         self.ledger.allow_forgetting();
