@@ -1,4 +1,5 @@
 //! Times each call for messages and votes through the library, gRPC and the command, between two members on loopback.
+//! It then times votes to a follower, and epochs that change the slot time.
 //!
 //! ```sh
 //! cargo build --release && cargo run --release -p kestrel-api --example message_calls -- target/release/kestrel
@@ -6,17 +7,18 @@
 //!
 //! Calls are made one after the other. The CPU time is that of both nodes and their clients, but not of the command.
 
+use std::cell::Cell;
 use std::net::UdpSocket;
 use std::path::Path;
 use std::process::{Command, Stdio};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use kestrel_api::server::{Options, Server};
 use kestrel_api::{Address, Client, Target};
 use kestrel_messages::{MAX_MESSAGE_BYTES, Messenger};
 use kestrel_node::{
-    Bytes, Cluster, ClusterId, Config, MAX_VOTE_BYTES, Topic, Transport, Validator, ValidatorFile,
-    block_on, generate_key,
+    Bytes, Cluster, ClusterId, Config, EpochSpec, MAX_VOTE_BYTES, Node, Slot, Topic, Transport,
+    Upstream, Validator, ValidatorFile, block_on, generate_key,
 };
 use rustix::time::{ClockId, clock_gettime};
 
@@ -127,6 +129,80 @@ async fn time_votes(
     Ok(())
 }
 
+/// The slots of the validator file, and of each later epoch. They outlast the program.
+const EPOCH_SLOTS: u64 = 100_000;
+
+/// A lone validator and its follower, with their data in `folder`.
+fn start_ledger(folder: &Path) -> Result<(ValidatorFile, [Node; 2])> {
+    let (key, follower_key) = (generate_key(), generate_key());
+    let address = UdpSocket::bind("127.0.0.1:0")?.local_addr()?;
+    let entry = Validator { link_mbit: 10_000, ..Validator::new(key.public(), 1, address) };
+    let genesis = UNIX_EPOCH.elapsed()?.as_millis() as u64;
+    let mut file = ValidatorFile::new(ClusterId([9; 32]), genesis, vec![entry]);
+    file.last_slot = Some(Slot(EPOCH_SLOTS - 1));
+    let cluster = Cluster::new(file.clone())?;
+    let mut validator = Config::new(cluster.clone(), key, folder.join("validator"));
+    validator.feed.keys.push(follower_key.public());
+    let mut follower = Config::new(cluster, follower_key, folder.join("follower"));
+    follower.bind = Some("127.0.0.1:0".parse()?);
+    follower.upstreams.push(Upstream { key: None, address: address.to_string() });
+    let [validator, follower] =
+        [validator, follower].map(|it| Node::format(&it).and_then(|()| Node::start(it)));
+    Ok((file, [validator?, follower?]))
+}
+
+async fn time_followers_and_epochs(folder: &Path) -> Result<()> {
+    let (file, [node, follower]) = start_ledger(folder)?;
+    let grpc = Client::connect(&serve(node.clone().into(), &folder.join("v")).await?).await?;
+    let far = Client::connect(&serve(follower.clone().into(), &folder.join("f")).await?).await?;
+    let [own, remote] = TOPICS;
+    let _messenger = Messenger::of(&node)?;
+    let mut library_votes = Messenger::of(&follower)?.votes_from_upstreams(own)?;
+    let mut grpc_votes = far.votes_from_upstreams(remote).await?;
+    // The follower has to be admitted, and to ask for the topics.
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    let send = async |bytes| Ok(node.send_vote_to_all(own, bytes).await?);
+    time_votes("to follower, library", send, async || Ok(library_votes.next().await?.bytes))
+        .await?;
+    let send = async |bytes| Ok(grpc.send_vote_to_all(remote, bytes).await?);
+    time_votes("to follower, gRPC", send, async || Ok(grpc_votes.next().await?.bytes)).await?;
+
+    // Each epoch has another slot time than the one before it.
+    let first_end = file.genesis_unix_ms + EPOCH_SLOTS * u64::from(file.slot_ms);
+    let next = Cell::new((1, first_end));
+    for count in [4, 2000] {
+        let other =
+            |nth: u16| Validator::new(generate_key().public(), 1, ([127, 0, 0, 2], nth).into());
+        let validators =
+            Vec::from_iter(file.validators.iter().cloned().chain((1..count).map(other)));
+        let epoch = || {
+            let (nth, start) = next.get();
+            let slot_ms = if nth % 2 == 0 { 400 } else { 200 };
+            next.set((nth + 1, start + EPOCH_SLOTS * u64::from(slot_ms)));
+            let slots = Slot(nth * EPOCH_SLOTS)..=Slot((nth + 1) * EPOCH_SLOTS - 1);
+            let spec = EpochSpec::new(slots, validators.clone());
+            EpochSpec { slot_ms: Some(slot_ms), start_unix_ms: Some(start), ..spec }
+        };
+        for way in ["library", "gRPC"] {
+            let mut times = Vec::new();
+            for spec in std::iter::repeat_with(&epoch).take(9) {
+                let began = Instant::now();
+                match way {
+                    "library" => node.add_epoch(spec).await?,
+                    _ => grpc.add_epoch(spec).await?,
+                }
+                times.push(began.elapsed().as_secs_f64() * 1e3);
+            }
+            times.sort_by(f64::total_cmp);
+            println!(
+                "epoch, {way:<17} {count:>7} members: p50 {:>7.2}, most {:>6.2} ms",
+                times[4], times[8]
+            );
+        }
+    }
+    Ok(())
+}
+
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<()> {
     let (folder, [near, far]) = (tempfile::tempdir()?, start_nodes()?);
@@ -186,5 +262,5 @@ async fn main() -> Result<()> {
             time(&format!("{verb}, command"), len, run).await?;
         }
     }
-    Ok(())
+    time_followers_and_epochs(folder.path()).await
 }
