@@ -56,7 +56,7 @@ def main() -> str | None:
     subprocess.run(["cc", "-shared", "-fPIC", "-O2", "-o", SHIM, source], check=True)
     DELAY.touch()
     os.environ.update(LD_PRELOAD=str(SHIM), SYNC_DELAY=str(DELAY))
-    end, joins, faults = time.monotonic() + float(os.environ.get("JOIN_SECONDS", 60)), 0, []
+    end, joins, faults = time.monotonic() + float(os.environ.get("JOIN_SECONDS", "60")), 0, []
     while time.monotonic() < end:
         joins += 1
         if fault := join(joiner, chain[-1]):
