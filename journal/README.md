@@ -66,6 +66,7 @@ The [glossary](../docs/glossary.md) explains the terms. Older pages say *view* f
 | [bookings](bookings.md) | How is a validator kept from signing twice when no file can show that it is the latest? |
 | [failover](failover.md) | How does a spare take over safely with no record or fence? |
 | [messages](messages.md) | How do reliable messages share the port and the link without delaying votes? |
+| [the-example-chain](the-example-chain.md) | Why did the example chain stall for good on a busy machine? |
 | [one-chain-of-roots](one-chain-of-roots.md) | Which of many named roots is fetched? |
 | [layers](layers.md) | How was the protocol divided into four crates, and what became of each coupling? |
 | [fetching-and-syncing](fetching-and-syncing.md) | How is fetching a live block kept apart from syncing a chain? |

@@ -12,6 +12,8 @@ export interface Certificate {
 /** What a leader publishes, as JSON. The certificate is its parent's, and only a child of genesis has none. */
 export interface Contents {
   certificate?: Certificate;
+  /** For how many slots, from its own on, its voters promise to vote for no other block. */
+  round: number;
   transactions: string[];
 }
 
@@ -48,11 +50,12 @@ export class Blocks {
     const held = this.held.get(id);
     if (held) return held;
     const { data, parent } = await this.node.read(id);
-    const { certificate, transactions } = JSON.parse(data.toString()) as Contents;
-    if (certificate?.id !== parent || !transactions.every((it) => typeof it === 'string')) {
+    const { certificate, round, transactions } = JSON.parse(data.toString()) as Contents;
+    const hasRound = Number.isSafeInteger(round) && round >= 1;
+    if (certificate?.id !== parent || !hasRound || !transactions.every((it) => typeof it === 'string')) {
       throw new Error(`block ${id} is malformed`);
     }
-    const block = { id, slot: slotOf(id), certificate, transactions };
+    const block = { id, slot: slotOf(id), certificate, round, transactions };
     this.held.set(id, block);
     return block;
   }

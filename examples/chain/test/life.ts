@@ -1,4 +1,4 @@
-// Takes the chain through its life on real nodes: a joiner with users, a crash, shorter slots, and forgetting.
+// Takes the chain through its life on real nodes: a joiner with users, a crash, slow votes, shorter slots, and forgetting.
 import assert from 'node:assert/strict';
 import { type ChildProcess, execFileSync, spawn } from 'node:child_process';
 import { generateKeyPairSync } from 'node:crypto';
@@ -70,7 +70,7 @@ const faster = {
 };
 for (let index = 0; index <= RPC; index++) {
   const settings = fs.readFileSync(file(index, 'node.toml'), 'utf8');
-  fs.writeFileSync(file(index, 'node.toml'), `allow_forgetting = true\n${settings}`);
+  fs.writeFileSync(file(index, 'node.toml'), `allow_forgetting = true\nawait_start = true\n${settings}`);
   const upstreams = validators
     .filter((_, nth) => settings.includes(`127.0.0.1:${PORT + nth}"`))
     .map((it) => it.node);
@@ -110,11 +110,13 @@ function note(index: number, { executed, synced }: Line) {
 function start(index: number) {
   const log = fs.openSync(file(index, 'log'), 'a');
   const main = fileURLToPath(new URL('../src/main.js', import.meta.url));
+  const delay = ['--import', new URL('slow-votes.js', import.meta.url).href];
   const node = spawn(KESTREL, ['node', '--config', file(index, 'node.toml')], {
     stdio: ['ignore', log, log],
   });
-  const engine = spawn(process.execPath, [main, file(index, 'engine.json')], {
+  const engine = spawn(process.execPath, [...delay, main, file(index, 'engine.json')], {
     stdio: ['pipe', 'pipe', log],
+    env: { ...process.env, VOTE_DELAY_MS: String(SLOT_MS) },
   });
   running.set(`node ${index}`, node).set(`engine ${index}`, engine);
   createInterface(engine.stdout!).on('line', (line) => {
@@ -162,6 +164,14 @@ await Promise.all([kill('node 1'), kill('engine 1')]);
 const killedAt = outcomes.size;
 await until('the chain go on without a validator', () => outcomes.size > killedAt + 5);
 start(1);
+await until('that validator catch up', () => heights[1] > killedAt + 5);
+
+const toggleSlowVotes = () =>
+  validators.forEach((_, index) => running.get(`engine ${index}`)!.kill('SIGUSR2'));
+toggleSlowVotes();
+const slowedAt = outcomes.size;
+await until('the chain go on while a round of votes takes over a slot', () => outcomes.size > slowedAt + 10);
+toggleSlowVotes();
 
 const sizes: number[] = [];
 for (let tenth = 1; tenth <= 10; tenth++) {
