@@ -25,5 +25,5 @@ The outbox notes the slots of whose first waves it drops a shred. Such a block, 
 
 The default scenario is unchanged, with a p99 of 104 ms. `demo` declares no links, and its p99 on five seeds went from 124, 127, 104, 147 and 145 to 145, 162, 104, 186 and 208.
 
-**Tests.** `a_link_that_nobody_has_declared_or_measured_is_trusted_with_copies_of_only_a_tiny_block`, and `field/transport_calls_dropped_shreds_sent.py`, with `threads=0` too.
+**Tests.** `a_link_that_nobody_has_declared_or_measured_is_trusted_with_copies_of_only_a_tiny_block`, and `field/transport_calls_dropped_shreds_sent.py` and `field/transport_drops_shreds_from_its_queue.py`.
 A link that is declared too high behind a policer is [bug 742](742-a-policer-is-never-measured.md).

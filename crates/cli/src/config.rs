@@ -63,11 +63,13 @@ pub struct NodeFile {
     max_datagram_bytes: Option<usize>,
     turn_us: Option<u64>,
     pub shards: Option<usize>,
-    max_send_threads: Option<usize>,
-    /// Shards have replaced the workers. The key is still accepted, so that an older config loads.
+    /// Shards have replaced these threads. The keys are still accepted, so that an older config loads.
     #[serde(rename = "max_worker_threads")]
     _max_worker_threads: Option<usize>,
-    flood_filter_threads: Option<usize>,
+    #[serde(rename = "max_send_threads")]
+    _max_send_threads: Option<usize>,
+    #[serde(rename = "flood_filter_threads")]
+    _flood_filter_threads: Option<usize>,
     scrub_bytes_per_second: Option<Size>,
     #[serde(default, deserialize_with = "Size::as_usize")]
     cache_bytes: Option<usize>,
@@ -262,9 +264,6 @@ impl NodeFile {
         let width =
             |it| kestrel_protocol::Width::new(it).context("`shards` must be 1, 2, 4, 8 or 16");
         config.shards = self.shards.map(width).transpose()?;
-        config.max_send_threads = self.max_send_threads.unwrap_or(config.max_send_threads);
-        config.flood_filter_threads =
-            self.flood_filter_threads.unwrap_or(config.flood_filter_threads);
         config.memory_bytes = self.memory_bytes.unwrap_or(config.memory_bytes);
         config.cache_bytes = self.cache_bytes.unwrap_or(config.cache_bytes);
         config.scrub_bytes_per_second =

@@ -126,7 +126,8 @@ impl ShardWire for Wire<'_> {
 /// The ends of one shard's thread.
 pub(crate) struct ThreadWire<'a> {
     pub(crate) now: Time,
-    pub(crate) shard: &'a mut Remote,
+    /// `None` once the node has one shard again. What the hook has held back for the thread's is then lost.
+    pub(crate) shard: Option<&'a mut Remote>,
     pub(crate) outbox: &'a mut Outbox,
 }
 
@@ -144,7 +145,7 @@ impl ShardWire for ThreadWire<'_> {
     }
 
     fn deliver(&mut self, datagrams: &[&[u8]]) {
-        self.shard.receive_datagrams(self.now, datagrams);
+        self.shard.iter_mut().for_each(|it| it.receive_datagrams(self.now, datagrams));
     }
 }
 

@@ -97,6 +97,10 @@ impl Layers {
         either!(self.split_in_place(how))
     }
 
+    pub(crate) fn merge(&mut self, now: Time, shards: Vec<Remote>) {
+        either!(self.merge(now, shards))
+    }
+
     pub(crate) fn take_deliveries(&mut self, deliver: impl FnMut(usize, Vec<Delivery>)) {
         either!(self.take_deliveries(deliver))
     }

@@ -28,7 +28,6 @@ use crate::net::listener::{
 };
 use crate::net::moves_record::MovesRecord;
 use crate::net::outbox::Outbox;
-use crate::net::readers::Readers;
 use crate::net::resolver::Resolver;
 use crate::node::Node;
 use crate::open::{Opened, open};
@@ -115,7 +114,7 @@ fn launch(
 ) -> Result<Transport, StartError> {
     let own_key = tenure.host.first().key;
     let listed = default_bind(layers.cluster(), &own_key, clock.now());
-    let width = config.shards.unwrap_or_else(|| width_of(&config, &layers, own_key));
+    let width = config.shards.unwrap_or_else(|| width_of(&config));
     let hooks = Vec::from_iter((0..width.get()).filter_map(|_| config.hook.as_ref()?.for_shard()));
     let has_sockets = config.hook.is_none() || hooks.len() == width.get();
     let sockets = if has_sockets { width } else { Width::ONE };
@@ -135,26 +134,20 @@ fn launch(
         Backing::Ledger { disk, .. } => Some(disk.reads()),
         Backing::Memory(_) => None,
     };
-    let outbox = Outbox::new(socket.clone(), config.max_send_threads);
+    let outbox = Outbox::new(socket.clone());
     let quic = Lender::new(socket.clone(), &layers, config.spare_key.clone(), clock.now());
     let dock = quic.dock.clone();
-    if width > Width::ONE && config.offloads && !(socket.has_gso() && socket.has_gro()) {
-        tracing::warn!("the system refuses GSO or GRO, so the node carries less than it could");
-    }
     let setting = Setting {
-        socket: socket.clone(),
+        socket,
         clock: clock.monotonic,
         mailer: mailer.clone(),
         quic: dock.clone(),
         beats: config.least_turn..=config.turn,
     };
     let sends_like = has_sockets.then(|| outbox.sibling());
-    let mut shards = Shards::new(Plan { width, outbox: sends_like, hooks, setting });
-    if config.shards.is_some() {
-        shards.start(&mut layers).map_err(StartError::Threads)?;
-    }
-    let readers = Readers::new(socket, config.flood_filter_threads);
-    readers.share_port_with(dock.clone());
+    let plan =
+        Plan { width, is_fixed: config.shards.is_some(), outbox: sends_like, hooks, setting };
+    let shards = Shards::new(plan, &mut layers).map_err(StartError::Threads)?;
     let (hook, link_watch) = (config.hook.take(), LinkWatch::default());
     let record = format!("{}-{}.moves", config.cluster.id(), host.validator.key);
     let moves = MovesRecord::read(config.records_dir().map(|dir| dir.join(record)));
@@ -168,7 +161,6 @@ fn launch(
         listener,
         clock,
         hook,
-        readers,
         outbox,
         link_watch,
         interface: InterfaceWatch::new(config.max_datagram_bytes),
@@ -194,11 +186,12 @@ fn launch(
     })
 }
 
-/// Several shards gain nothing while all that they get passes the packet thread, as it does for a follower, or a hook that has none for them.
-fn width_of(config: &Config, layers: &Layers, key: PublicKey) -> Width {
-    let cores = thread::available_parallelism().map_or(1, usize::from);
-    let usual = usual_width(layers.cluster(), &key, layers.env.now, cores);
-    if config.hook.as_ref().is_some_and(|it| it.for_shard().is_none()) { Width::ONE } else { usual }
+/// Several shards gain nothing if a hook has none for them, since all that they get must then pass the packet thread.
+fn width_of(config: &Config) -> Width {
+    match config.hook.as_ref().is_none_or(|it| it.for_shard().is_some()) {
+        true => usual_width(thread::available_parallelism().map_or(1, usize::from)),
+        false => Width::ONE,
+    }
 }
 
 fn listen(

@@ -122,9 +122,7 @@ pub struct NetworkStats {
     pub gso: bool,
     /// Whether receive offload (GRO) is in use.
     pub gro: bool,
-    /// The threads that have been started to help with sending.
-    pub send_threads: usize,
-    /// Whether a flood of junk is being filtered out.
+    /// Whether over 50,000 junk datagrams a second arrive.
     pub flooded: bool,
     /// Whether, within the last minute, the link has seemed to carry under half of what the node
     /// declares, or of what peers assume if it declares nothing.

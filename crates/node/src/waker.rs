@@ -14,8 +14,8 @@ use crate::net::socket::Socket;
 pub(crate) enum WakeFor<'a> {
     UrgentMail,
     Mail,
-    /// Any mail, a [knock](Waker::knock), or a datagram at this socket.
-    Anything(&'a Socket),
+    /// Any mail, a [knock](Waker::knock), or a datagram at one of these sockets.
+    Anything([Option<&'a Socket>; 2]),
 }
 
 /// The states of the thread, by how little it takes to wake it.
@@ -72,6 +72,11 @@ impl Waker {
         self.has_knocked.store(false, SeqCst);
     }
 
+    /// Whether the thread has nothing to do, and has not been woken.
+    pub(crate) fn is_waiting(&self) -> bool {
+        self.state.load(SeqCst) != AWAKE
+    }
+
     pub(crate) fn has_urgent(&self) -> bool {
         self.has_urgent.load(SeqCst)
     }
@@ -86,9 +91,9 @@ impl Waker {
         };
         state.store(depth, SeqCst);
         let has_knocked = depth == ASLEEP && self.has_knocked.load(SeqCst);
-        let mut sources = ArrayVec::<_, 2>::from_iter([PollFd::new(pipe, PollFlags::IN)]);
-        if let WakeFor::Anything(socket) = wake_for {
-            sources.push(PollFd::new(socket, PollFlags::IN));
+        let mut sources = ArrayVec::<_, 3>::from_iter([PollFd::new(pipe, PollFlags::IN)]);
+        if let WakeFor::Anything(sockets) = wake_for {
+            sources.extend(sockets.into_iter().flatten().map(|it| PollFd::new(it, PollFlags::IN)));
         }
         if !has_knocked && !has_mail() && !timeout.is_zero() {
             // `poll` can fail only by being interrupted, and waking early is harmless.

@@ -281,6 +281,17 @@ impl Remote {
         (is_due || has_errands || !end.reports.is_empty()).then(|| self.take_reports())
     }
 
+    /// The same, without waiting to report progress.
+    pub fn report_all(&mut self, now: Time) -> Option<Reports> {
+        self.progress_at = now;
+        self.tick(now)
+    }
+
+    /// The shard alone, for [`Shard::merge`].
+    pub fn into_shard(self) -> Shard {
+        self.shard
+    }
+
     fn take_reports(&mut self) -> Reports {
         let End { port, reports, packets, unheard, .. } = &mut self.end;
         let (reports, tally) = (std::mem::take(reports), port.take_tally());

@@ -1,5 +1,6 @@
 //! Who is owed a shred, and who owes this node one. Nothing else in the plane knows whether that goes by relay maps or by stripes.
 
+use std::any::Any;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use kestrel_link::cluster::Cluster;
@@ -49,9 +50,12 @@ impl<T> Shared<T> {
 }
 
 /// Sends shreds on, each at most once and within budgets.
-pub(crate) trait Router: Send {
+pub(crate) trait Router: Any + Send {
     /// A router for one of `width` shards, which shares this one's budgets and knows what it has relayed.
     fn sibling(&self, view: &View, width: Width) -> Box<dyn Router>;
+
+    /// Notes what a `sibling` has relayed, as if this one had.
+    fn learn_from(&mut self, sibling: &dyn Any);
 
     /// Goes by `view` from now on.
     fn follow(&mut self, view: &View);

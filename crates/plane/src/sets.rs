@@ -196,6 +196,16 @@ impl Sets {
         parts
     }
 
+    /// Takes the sets of one of the parts that [`split`](Self::split) made. Their progress must have been taken.
+    pub(crate) fn merge(&mut self, part: Self) {
+        for (slot, theirs) in part.slots {
+            let own = self.slots.entry(slot).or_default();
+            own.searches += theirs.searches;
+            own.places.resize_with(own.places.len().max(theirs.places.len()), Vec::new);
+            own.places.iter_mut().zip(theirs.places).for_each(|(own, theirs)| own.extend(theirs));
+        }
+    }
+
     /// The progress of a set, if it has changed since it was last taken.
     pub(crate) fn take_progress(&mut self, key: SetKey) -> Option<Progress> {
         let set = self.slots.get_mut(&key.slot)?.get_mut(key.number, key.id)?;

@@ -1,18 +1,18 @@
 """A transport's `publish` succeeds although its link has not taken the block, so a kill then loses the block.
 
-The leader declares 1 Gbit/s and has 2 Mbit/s, with Linux's default buffer. With threads=0 it has no send threads, and so
-drops the shreds at once. In the control its link has no limit. Either `publish` must fail and say why, or a peer gets the block.
+The leader declares 1 Gbit/s and has 2 Mbit/s, with Linux's default buffer.
+In the control its link has no limit. Either `publish` must fail and say why, or a peer gets the block.
 """
 
 import time
 
-from hostlab import CONTROL, Node, finish, option, write_validators
+from hostlab import CONTROL, Node, finish, write_validators
 
 nodes = [Node(n) for n in range(4)]
 leader = nodes[0]
 write_validators(nodes, [leader])
 for node in nodes:
-    node.settings = f"ledger = false\nsocket_buffer_bytes = 212992\nmax_send_threads = {option('threads', 1)}"
+    node.settings = "ledger = false\nsocket_buffer_bytes = 212992"
     node.start()
 time.sleep(2)
 assert leader.publish(1000).returncode == 0

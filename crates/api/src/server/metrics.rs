@@ -215,13 +215,8 @@ fn gauges(status: &Status, stats: &Stats) -> Vec<(&'static str, &'static str, f6
             stats.subscribers as f64,
         ),
         ("socket_buffer_bytes", "The receive buffer that the system granted.", buffer),
-        (
-            "send_threads",
-            "Threads started to help with sending.",
-            stats.network.send_threads as f64,
-        ),
         ("shards", "Shards that handle the node's shreds.", stats.shards as f64),
-        ("flooded", "1 while a flood of junk is being filtered out.", stats.network.flooded.into()),
+        ("flooded", "1 while a flood of junk arrives.", stats.network.flooded.into()),
         ("slow_link", "1 while the link seems much too slow.", stats.network.slow_link.into()),
         (
             "narrow_paths",

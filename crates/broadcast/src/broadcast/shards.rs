@@ -123,6 +123,28 @@ impl Broadcast {
         shards
     }
 
+    /// Takes back all the shards that [`split`](Self::split) gave out, in their order, and gives their sets to the inline one.
+    /// They must have taken each delivery that the driver has taken, and been flushed, and their reports must have been heard.
+    pub fn merge(&mut self, link: &mut Link, mut shards: Vec<Remote>) {
+        let now = link.env.now;
+        loop {
+            for shard in &mut shards {
+                shard.report_all(now).into_iter().for_each(|it| self.hear(link, it));
+            }
+            if !self.has_deliveries(link) {
+                break;
+            }
+            self.take_deliveries(link, |nth, all| {
+                all.into_iter().for_each(|it| shards[nth].take(now, it))
+            });
+        }
+        (self.apart, link.env.width) = (None, Width::ONE);
+        link.out.lines.set_width(Width::ONE);
+        let inline = self.shard.as_mut().expect("no turn is under way");
+        inline.merge(shards.into_iter().map(Remote::into_shard).collect());
+        self.give_orders(link);
+    }
+
     /// Calls `deliver` for each shard that has something waiting, with its number.
     pub fn take_deliveries(
         &mut self,

@@ -21,11 +21,15 @@ pub struct Stepping {
     pub delay: Duration,
     /// The share of the datagrams with shreds that reach a shard at random.
     pub astray: f64,
+    /// If given, the node goes from these to one shard and back, again and again, after this long on average.
+    pub swing: Option<Duration>,
 }
 
 pub(super) struct Stepped {
     how: Stepping,
+    /// There are none while the node has one shard.
     shards: Vec<Remote>,
+    swing_at: Time,
     rng: fastrand::Rng,
     /// Each with when it arrives, the earliest first.
     deliveries: VecDeque<(Time, usize, Delivery)>,
@@ -66,19 +70,44 @@ impl Stepped {
     fn wake_at(&self) -> Time {
         let arrivals = self.deliveries.front().map(|it| it.0);
         let arrivals = arrivals.into_iter().chain(self.reports.front().map(|it| it.0));
-        self.shards.iter().map(Remote::wake_at).chain(arrivals).fold(Time::NEVER, Time::min)
+        self.shards.iter().map(Remote::wake_at).chain(arrivals).fold(self.swing_at, Time::min)
     }
 }
 
 impl Broadcast {
     /// Gives all sets to shards that this broadcast runs by itself.
     pub fn split_in_place(&mut self, link: &mut Link, how: Stepping) {
-        let (mut shards, rng) = (self.split(link, how.width, false), link.out.rng.fork());
-        if how.delay.is_zero() {
-            shards.iter_mut().for_each(|it| it.progress_period = Duration::ZERO);
+        let (shards, deliveries, reports) = Default::default();
+        let (rng, swing_at) = (link.out.rng.fork(), Time::NEVER);
+        let mut stepped = Stepped { how, shards, swing_at, rng, deliveries, reports };
+        self.swing(link, &mut stepped);
+        self.stepped = Some(stepped.into());
+    }
+
+    /// Takes the sets back from those shards, for good.
+    pub fn merge_in_place(&mut self, link: &mut Link) {
+        if let Some(mut stepped) = self.stepped.take().filter(|it| !it.shards.is_empty()) {
+            self.swing(link, &mut stepped);
         }
-        let (deliveries, reports) = Default::default();
-        self.stepped = Some(Stepped { how, shards, rng, deliveries, reports }.into());
+    }
+
+    /// Goes from one shard to several, or back. What is under way then arrives at once.
+    fn swing(&mut self, link: &mut Link, stepped: &mut Stepped) {
+        let (now, how) = (link.env.now, stepped.how);
+        if stepped.shards.is_empty() {
+            stepped.shards = self.split(link, how.width, false);
+            if how.delay.is_zero() {
+                stepped.shards.iter_mut().for_each(|it| it.progress_period = Duration::ZERO);
+            }
+        } else {
+            while let Some((_, nth, delivery)) = stepped.deliveries.pop_front() {
+                stepped.give(now, nth, delivery);
+            }
+            stepped.reports.drain(..).for_each(|(_, reports)| self.hear(link, reports));
+            self.merge(link, std::mem::take(&mut stepped.shards));
+        }
+        let wait = how.swing.map(|mean| mean.mul_f64(0.1 + 1.8 * stepped.rng.f64()));
+        stepped.swing_at = wait.map_or(Time::NEVER, |it| now + it);
     }
 
     /// When [`step_shards`](Self::step_shards) is next needed.
@@ -93,6 +122,9 @@ impl Broadcast {
     pub(super) fn step_shards(&mut self, link: &mut Link) {
         let Some(mut stepped) = self.stepped.take() else { return };
         let now = link.env.now;
+        if now >= stepped.swing_at {
+            self.swing(link, &mut stepped);
+        }
         loop {
             stepped.run_due(now);
             while let Some((_, reports)) = stepped.reports.pop_front_if(|it| it.0 <= now) {

@@ -142,6 +142,11 @@ impl Standalone {
         self.broadcast.split(&mut self.link, width, send_themselves)
     }
 
+    /// See [`Broadcast::merge`].
+    pub fn merge(&mut self, now: Time, shards: Vec<Remote>) {
+        self.at(now, |broadcast, link| broadcast.merge(link, shards));
+    }
+
     /// See [`Broadcast::split_in_place`].
     pub fn split_in_place(&mut self, how: Stepping) {
         self.broadcast.split_in_place(&mut self.link, how);

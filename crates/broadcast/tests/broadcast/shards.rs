@@ -1,7 +1,7 @@
 //! Nodes with several shards, whose orders and reports take time.
 
 use kestrel_protocol::{Body, Counter, Event, Route, Stepping, ValidatorFile};
-use kestrel_shred::{CodedSet, Slot};
+use kestrel_shred::{CodedSet, Lanes, Slot};
 
 use crate::net::{Net, bytes, file, four_shards, id_of, ms};
 use crate::scene::{Scene, VICTIM};
@@ -64,6 +64,52 @@ fn a_node_that_takes_several_shards_amid_a_wave_loses_nothing_and_relays_nothing
         scene.count(Counter::RelayedShreds) + scene.count(Counter::RelayedRebuiltShreds)
     };
     assert_eq!([Some(100), Some(200)].map(relayed), [relayed(None); 2]);
+}
+
+#[test]
+fn a_node_that_gives_its_shards_up_amid_a_wave_loses_nothing_and_relays_nothing_twice() {
+    let relayed = |merges_after: Option<u8>| {
+        let mut scene = scene(1);
+        (1..60).for_each(|index| scene.send_bare(1, index));
+        for index in 0..=255 {
+            if merges_after == Some(index) {
+                scene.net.with(VICTIM.get(), |node, _| node.merge_in_place());
+                (0..index).for_each(|again| scene.send_whole(0, again));
+            }
+            scene.send_whole(0, index);
+        }
+        (60..128).chain([0]).for_each(|index| scene.send_whole(1, index));
+        scene.send_enough(2);
+        scene.net.run(50);
+        assert!(scene.holds_the_block(), "{merges_after:?}");
+        let shreds =
+            scene.count(Counter::RelayedShreds) + scene.count(Counter::RelayedRebuiltShreds);
+        (shreds, scene.count(Counter::RelayedPackets))
+    };
+    assert_eq!([Some(100), Some(200)].map(relayed), [relayed(None); 2]);
+}
+
+#[test]
+fn nodes_that_keep_changing_their_number_of_shards_send_what_steady_ones_do() {
+    for lanes in [1, 2] {
+        let relayed = |swing: Option<u64>| {
+            let mut file = file_of(12);
+            file.lanes = Lanes::new(lanes).unwrap();
+            let mut net =
+                Net::with_shards(file, Some(Stepping { swing: swing.map(ms), ..four_shards() }));
+            let blocks =
+                [0, 1, 2].map(|slot| net.publish(slot * lanes, None, &bytes(700_000, slot)));
+            net.run(1000);
+            for node in &net.nodes {
+                assert!(blocks.iter().all(|&it| node.completed(it) == Some(false)), "{swing:?}");
+            }
+            net.nodes.iter().map(|it| it.count(Counter::RelayedPackets)).sum::<u64>()
+        };
+        let steady = relayed(None);
+        for swinging in [Some(2), Some(20)].map(relayed) {
+            assert!(swinging.abs_diff(steady) <= steady / 50, "{swinging} against {steady}");
+        }
+    }
 }
 
 #[test]

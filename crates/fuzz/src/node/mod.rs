@@ -87,9 +87,10 @@ pub fn protocol_counters(path: Path, input: &[u8]) -> Counters {
     play_steps(Rig::new(path, None), input)
 }
 
-/// Orders and reports are under way across any steps that take no time.
+/// Orders and reports are under way across any steps that take no time. Some steps that take time change the number of shards.
 fn several_shards() -> Option<Stepping> {
-    Width::new(4).map(|width| Stepping { width, delay: Duration::from_millis(2), astray: 0.1 })
+    let (delay, swing) = (Duration::from_millis(2), Some(Duration::from_millis(300)));
+    Width::new(4).map(|width| Stepping { width, delay, astray: 0.1, swing })
 }
 
 fn play_steps(mut rig: Rig, input: &[u8]) -> Counters {

@@ -34,7 +34,7 @@ pub struct Packer {
     firsts: Vec<(Kind, usize)>,
     lasts: FxHashMap<Kind, usize>,
     layout: Layout,
-    trains: Vec<(Kind, bool, [u32; 3], Range<usize>)>,
+    trains: Vec<(Kind, [u32; 3], Range<usize>)>,
 }
 
 impl Packer {
@@ -102,15 +102,15 @@ impl Packer {
                 });
             }
             while let len @ 1.. = path.train_len(&load.datagrams[start..]) {
-                self.trains.push((kind, theirs > Some(Width::ONE), stamp, start..start + len));
+                self.trains.push((kind, stamp, start..start + len));
                 start += len;
             }
         }
         self.next.clear();
         self.lasts.clear();
         let load = Arc::new(load);
-        for ((to, rank, batching), is_steered, stamp, datagrams) in self.trains.drain(..) {
-            send(Train { to, rank, batching, is_steered, stamp, load: load.clone(), datagrams });
+        for ((to, rank, batching), stamp, datagrams) in self.trains.drain(..) {
+            send(Train { to, rank, batching, stamp, load: load.clone(), datagrams });
         }
     }
 }

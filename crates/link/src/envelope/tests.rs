@@ -282,16 +282,3 @@ fn a_receipt_rides_only_where_it_is_free_and_only_the_latest_counts() {
         [Notice::Receipt { from: SENDER, message: receipt, time, at }]
     );
 }
-
-// Bug 2381.
-#[test]
-fn answers_leave_from_the_listed_port_although_their_receiver_has_several_shards() {
-    let mut pair = Pair::new(4);
-    let mut sources = |route| {
-        let sets = Vec::from_iter((0..4).map(|slot| pair.set(slot, 10)));
-        let run = Run::new(sets.iter().map(|set| Body::Shred(route, set.shred(0).into())));
-        Vec::from_iter(pair.pack(USUAL_SIZE, &run, &[]).iter().map(Train::source))
-    };
-    assert!(sources(Route::FIRST_WAVE).iter().any(|&it| it != Class::FIRST));
-    assert_eq!(sources(Route::Repair), [Class::FIRST; 4]);
-}

@@ -11,7 +11,7 @@ use crate::envelope::layout::{Laid, Load, Piece};
 use crate::wire::class::Class;
 use crate::wire::datagram::{Datagram, Frame, Head};
 use crate::wire::message::Batching;
-use crate::wire::packet::{Body, Route};
+use crate::wire::packet::Body;
 
 /// The order in which datagrams should leave if they have to queue.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
@@ -31,8 +31,6 @@ pub struct Train {
     pub to: ValidatorIndex,
     pub rank: Rank,
     pub batching: Batching,
-    /// Whether its receiver has several shards.
-    pub(super) is_steered: bool,
     /// The `from`, `to` and `time` of their heads.
     pub(super) stamp: [u32; 3],
     pub(super) load: Arc<Load>,
@@ -60,16 +58,6 @@ impl Train {
     /// The class of its first datagram. Others differ only if both ends have one shard.
     pub fn class(&self) -> Class {
         self.laid().first().map_or(Class::MESSAGES, |it| it.class)
-    }
-
-    /// The class from whose port it should leave (W2). A receiver with one shard gets everything from the listed port, which is
-    /// that of the first class. So do answers to requests, which must pass a firewall that admits only listed ports.
-    pub fn source(&self) -> Class {
-        let is_answer = |body: &Body| matches!(body, Body::Shred(Route::Repair, _));
-        match self.is_steered && self.class() != Class::MESSAGES && !self.bodies().any(is_answer) {
-            true => self.class(),
-            false => Class::FIRST,
-        }
     }
 
     /// The length of its first datagram.

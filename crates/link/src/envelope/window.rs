@@ -6,12 +6,18 @@ const NUMBERS: u64 = 256;
 /// A number that is further ahead than this begins a new count, and shows no loss.
 pub(super) const LONGEST_GAP: u64 = 1 << 20;
 
+/// A longer stretch of skipped numbers gives way to a shorter one once it is this far behind.
+const SKIPPED_KEPT_FOR: u64 = 1 << 14;
+
 #[derive(Clone, Copy, Default)]
 pub(super) struct Window {
     /// One more than the highest number, or 0 if none has come.
     end: u64,
     /// A ring with a bit for each number.
     seen: [u64; NUMBERS as usize / 64],
+    /// The ends of a stretch of numbers that were skipped at once, and of which none has come. A whole burst is overtaken like
+    /// that if it waits for one thread, at either end, while later datagrams pass another.
+    skipped: (u64, u64),
 }
 
 impl Window {
@@ -21,7 +27,13 @@ impl Window {
         let place = |number: u64| ((number % NUMBERS / 64) as usize, 1 << (number % 64));
         let (word, bit) = place(number);
         let rise = (number + 1).saturating_sub(self.end);
-        if rise == 0 && (self.end - number > NUMBERS || self.seen[word] & bit != 0) {
+        if rise != 1 {
+            let was_skipped = self.note_out_of_order(number, rise);
+            if rise == 0 && self.end - number > NUMBERS {
+                return was_skipped.then_some(0);
+            }
+        }
+        if rise == 0 && self.seen[word] & bit != 0 {
             return None;
         } else if rise >= NUMBERS {
             self.seen.fill(0);
@@ -33,6 +45,19 @@ impl Window {
         self.end += rise;
         Some(if begins_count { 1 } else { rise })
     }
+
+    /// Returns whether `number` is of the stretch that was skipped.
+    fn note_out_of_order(&mut self, number: u64, rise: u64) -> bool {
+        let (start, end) = self.skipped;
+        if (start..end).contains(&number) {
+            self.skipped.0 = number + 1;
+            return true;
+        }
+        if rise > 0 && self.end > 0 && (rise > end - start || self.end - end > SKIPPED_KEPT_FOR) {
+            self.skipped = (self.end, number);
+        }
+        false
+    }
 }
 
 #[cfg(test)]
@@ -42,16 +67,34 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_number_is_taken_once_and_only_among_the_latest() {
+    fn a_number_is_never_taken_twice_and_always_if_it_is_new_and_among_the_latest() {
         let mut rng = fastrand::Rng::with_seed(1);
         let (mut window, mut seen) = (Window::default(), BTreeSet::from([0u64]));
         assert_eq!(window.note(0), Some(1));
         for _ in 0..100_000 {
             let (highest, reach) = (*seen.last().unwrap(), [3, 300][usize::from(rng.bool())]);
             let number = rng.u64(highest.saturating_sub(2 * reach)..highest + reach);
-            let is_new = number + NUMBERS > highest && seen.insert(number);
-            assert_eq!(window.note(number), is_new.then(|| number.saturating_sub(highest)));
+            match window.note(number) {
+                Some(rise) => {
+                    assert!(seen.insert(number) && rise == number.saturating_sub(highest))
+                }
+                None => assert!(number + NUMBERS <= highest || seen.contains(&number)),
+            }
         }
+    }
+
+    // Bug 2380.
+    #[test]
+    fn of_older_numbers_only_a_burst_that_was_overtaken_as_a_whole_is_taken_and_only_once() {
+        let mut window = Window::default();
+        let mut taken =
+            |numbers: Vec<u64>| numbers.into_iter().filter(|&it| window.note(it).is_some()).count();
+        let lossy =
+            |numbers: std::ops::Range<u64>| Vec::from_iter(numbers.filter(|it| it % 10 != 5));
+        assert_eq!(taken([lossy(0..100), lossy(3100..4000)].concat()), 900);
+        assert_eq!([(); 2].map(|()| taken(lossy(100..3000))), [2610, 0]);
+        assert_eq!(taken(Vec::from_iter((0..3000).chain(3100..3700))), 0);
+        assert_eq!(taken([lossy(4000..20_000), lossy(3000..3100)].concat()), 14_400);
     }
 
     #[test]

@@ -17,6 +17,11 @@ impl ShredBitmap {
         new
     }
 
+    /// Adds every index of `other`.
+    pub fn add_all(&mut self, other: &Self) {
+        self.0.iter_mut().zip(other.0).for_each(|(own, theirs)| *own |= theirs);
+    }
+
     /// A random index below `end` that neither this set nor `other` has, if there is one.
     pub fn draw_outside(&self, other: &Self, end: usize, rng: &mut fastrand::Rng) -> Option<u8> {
         let free: [u64; 4] = std::array::from_fn(|word| {

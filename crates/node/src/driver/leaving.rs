@@ -17,7 +17,7 @@ use crate::net::outbox::SendMark;
 /// Shreds that a link has not taken for this long are as good as lost on it.
 const LONGEST_TIME_TO_LEAVE: Duration = Duration::from_secs(2);
 
-/// Neither a send thread nor the kernel wakes the packet thread, so it looks this often.
+/// Neither a shard that sends nor the kernel wakes the packet thread, so it looks this often.
 const LOOK_PERIOD: Duration = Duration::from_millis(1);
 
 struct Queued {

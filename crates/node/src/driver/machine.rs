@@ -18,7 +18,6 @@ use crate::net::listed_names::NameRetries;
 use crate::net::listener::Listener;
 use crate::net::moves_record::MovesRecord;
 use crate::net::outbox::{Datagrams, Outbox, SendMark};
-use crate::net::readers::Readers;
 use crate::net::resolver::Resolver;
 use crate::quic::Lender;
 use crate::serving::Serving;
@@ -31,7 +30,6 @@ pub(crate) struct Machine {
     pub(crate) listener: Listener,
     pub(crate) clock: Clock,
     pub(crate) hook: Option<Box<dyn Hook>>,
-    pub(crate) readers: Readers,
     /// Packets wait here until the end of the turn.
     pub(crate) outbox: Outbox,
     pub(crate) link_watch: LinkWatch,
@@ -171,15 +169,15 @@ impl Host for Machine {
     }
 
     fn add_stats(&self, stats: &mut Stats) {
-        let (junk, of_shards) = (self.readers.dropped(), self.shards.received());
-        junk.outcomes.iter().for_each(|(outcome, n)| stats.protocol.add(outcome, n as usize));
+        let (junk, of_shards) = (self.shards.dropped(), self.shards.received());
+        self.shards.add_outcomes(&mut stats.protocol);
         stats.network = NetworkStats {
             packets_received: stats.network.packets_received + junk.packets + of_shards.0,
             bytes_received: stats.network.bytes_received + junk.bytes + of_shards.1,
             socket_drops: self.listener.socket.overflows(),
             socket_discards: self.listener.socket.discards(),
             receive_buffer_bytes: self.listener.socket.receive_buffer_bytes(),
-            flooded: self.readers.is_filtering(),
+            flooded: self.shards.is_flooded(),
             slow_link: self.link_watch.is_slow(),
             gro: self.listener.socket.has_gro(),
             ..self.outbox.stats()

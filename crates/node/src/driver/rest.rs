@@ -63,15 +63,16 @@ impl Rests {
         datagrams: usize,
     ) {
         let (now, beat) = (core.now, self.follow_load(core, datagrams));
-        // Neither of these can wake the thread.
-        let must_poll = core.host.readers.is_on() || core.host.listener.former().is_some();
+        // The port that the node has left cannot wake the thread.
+        let must_poll = core.host.listener.former().is_some();
         let rest = if must_poll { beat.max(TIMER_GRAIN / 4) } else { self.beat.spend(now, beat) };
         let timers = [core.protocol.next_deadline() - now, core.protocol.urgent_deadline() - now];
         let is_soon = timers[0] < TIMER_GRAIN;
         let soonest = if is_soon { self.by_timers.spend(now, TIMER_GRAIN) } else { Duration::ZERO };
         let [timer, urgent] = timers.map(|it| it.max(soonest));
         let urgent = urgent.min(core.leaving.look_in());
-        let length = self.starvation.length_of(rest, urgent, began);
+        let flush_in = core.host.flush_in().saturating_add(began.elapsed());
+        let length = self.starvation.length_of(rest, urgent, began).min(flush_in);
         if length > began.elapsed() {
             let is_whole = core.rest(mailbox, began, length, beat / 4);
             self.starvation.note_waking(began + length, Instant::now());
@@ -81,8 +82,12 @@ impl Rests {
         }
         if length == rest && !must_poll {
             let timer = timer.min(urgent).min((core.host.hook_deadline() - now).max(beat));
-            let socket = &core.host.listener.socket;
-            mailbox.wait(WakeFor::Anything(socket), timer.saturating_sub(began.elapsed()));
+            let socket =
+                Some(&*core.host.listener.socket).filter(|_| !core.host.shards.read_for_the_core());
+            mailbox.wait(
+                WakeFor::Anything([socket, None]),
+                timer.min(flush_in).saturating_sub(began.elapsed()),
+            );
         }
     }
 
@@ -93,14 +98,13 @@ impl Rests {
         let before = std::mem::replace(&mut self.received, received);
         let own = received.0 - before.0;
         let taken = received.1 - before.1 + own * DATAGRAM_OVERHEAD;
-        if !core.host.readers.is_on() {
+        if !core.host.shards.read_for_the_core() {
             self.beat.note_socket(core.now, taken as f64 / self.socket_bytes as f64);
         }
         if std::mem::take(&mut core.has_voted) || own < datagrams as u64 {
             self.beat.keep_short(core.now);
         }
         match datagrams {
-            _ if core.host.readers.is_heavy() => beat::under_heavy_load(self.beat(core)),
             // Such a turn has done little but pass datagrams on, and a call waits for each rest.
             1..=FEW_DATAGRAMS if own == 0 => self.beat(core) / QUIC_TURNS_IN_A_BEAT,
             _ => self.beat(core),
@@ -132,7 +136,7 @@ impl Core<Machine> {
             }
             self.send_packed();
             self.host.shards.deliver(&mut self.protocol);
-            self.host.outbox.flush(hook_delay);
+            self.host.flush();
         }
         mailbox.wait(wake_for, length.saturating_sub(began.elapsed()));
         !mailbox.has(wake_for)

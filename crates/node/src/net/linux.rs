@@ -178,11 +178,14 @@ pub fn open_for_shards(receiver: &UdpSocket, width: Width) -> io::Result<Vec<Udp
     SockRef::from(receiver).set_reuse_port(true).map(|()| shards)
 }
 
-/// Has each of so many `shards` get the datagrams of its classes, and `receiver` all others.
+/// Has each of so many `shards` get the datagrams of its classes, and `receiver` all others. There may be none.
 pub fn steer(receiver: &UdpSocket, shards: usize) -> io::Result<()> {
     use libc::{
         BPF_A, BPF_ABS, BPF_ADD, BPF_ALU, BPF_AND, BPF_B, BPF_JEQ, BPF_JMP, BPF_LD, BPF_RET,
     };
+    if shards == 0 {
+        return attach(receiver, &mut [step(BPF_RET, 0, 0)]);
+    }
     // The program sees the datagram from its first byte, and returns a socket's place in the order of binding.
     let mut program = [
         step(BPF_LD | BPF_B | BPF_ABS, 0, 0),

@@ -21,7 +21,6 @@ pub(crate) mod moves_record;
 mod os;
 pub(crate) mod outbox;
 mod overflows;
-pub(crate) mod readers;
 pub(crate) mod resolver;
 mod sending;
 pub(crate) mod socket;

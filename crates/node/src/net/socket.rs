@@ -4,11 +4,9 @@ use std::io;
 use std::net::{SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
-use std::time::Duration;
+use std::sync::{Arc, Mutex, MutexGuard};
 
-use kestrel_protocol::{Batching, Class, Unresolved, Width};
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use kestrel_protocol::{Batching, Unresolved, Width};
 use socket2::{Domain, SockRef, Type};
 
 use crate::net::message::{BATCH, Ends, GsoBatch, RecvMeta};
@@ -54,6 +52,10 @@ impl Inbox {
         })
     }
 
+    pub(crate) fn len(&self) -> usize {
+        self.metas.iter().map(RecvMeta::datagrams).sum()
+    }
+
     /// Whether every buffer was used, in which case more datagrams may be waiting in the socket.
     pub fn is_full(&self) -> bool {
         self.metas.len() == BATCH
@@ -70,14 +72,10 @@ pub struct Socket {
     spoils_batches: AtomicBool,
     gro: bool,
     overflows: Mutex<Overflows>,
-    buffer_bytes: usize,
     /// On the same port, by shard. They only receive.
     shards: Vec<Arc<Self>>,
-    /// On ports of their own, by class. They only send, and each is opened when it is first needed.
-    sources: [OnceLock<Option<Box<Self>>>; Width::MAX.get()],
+    offloads: bool,
 }
-
-const UNSTEERED: &str = "the system cannot steer datagrams to the node's shards, so one thread reads them all, which is slower";
 
 /// Linux caps a size that is too large, but other systems refuse it, so smaller ones are tried.
 fn size_buffers(socket: &socket2::Socket, bytes: usize) {
@@ -110,24 +108,17 @@ impl Socket {
         socket.bind(&address.into())?;
         let udp = UdpSocket::from(socket);
         let steered = (width > Width::ONE).then(|| os::open_for_shards(&udp, width));
-        let shards = steered.into_iter().flat_map(|it| {
-            it.inspect_err(|error| tracing::warn!(%error, "{UNSTEERED}")).unwrap_or_default()
-        });
+        let shards = steered.into_iter().flat_map(Result::unwrap_or_default);
         let shards = shards.map(|udp| {
             size_buffers(&SockRef::from(&udp), buffer_bytes);
-            Self::around(udp, buffer_bytes, offloads, false).map(Arc::new)
+            Self::around(udp, offloads, false).map(Arc::new)
         });
         let shards = shards.collect::<io::Result<Vec<_>>>()?;
         let may_have_twins = !shards.is_empty() || os::claim_arrivals(&udp).is_ok();
-        Ok(Self { shards, ..Self::around(udp, buffer_bytes, offloads, may_have_twins)? })
+        Ok(Self { shards, ..Self::around(udp, offloads, may_have_twins)? })
     }
 
-    fn around(
-        udp: UdpSocket,
-        buffer_bytes: usize,
-        offloads: bool,
-        may_have_twins: bool,
-    ) -> io::Result<Self> {
+    fn around(udp: UdpSocket, offloads: bool, may_have_twins: bool) -> io::Result<Self> {
         let (address, udp) = (udp.local_addr()?, Arc::new(udp));
         os::forbid_fragments(&udp);
         if address.ip().is_unspecified() {
@@ -140,43 +131,33 @@ impl Socket {
             spoils_batches: false.into(),
             gro: offloads && os::enable_gro(&udp),
             overflows: Mutex::default(),
-            buffer_bytes,
             shards: Vec::new(),
-            sources: Default::default(),
+            offloads,
             udp,
         })
     }
 
-    /// From now on the shards' own sockets get their datagrams, if there are such sockets.
-    pub(crate) fn begin_steering(&self) {
-        if !self.shards.is_empty()
-            && let Err(error) = os::steer(&self.udp, self.shards.len())
-        {
-            tracing::warn!(%error, "{UNSTEERED}");
+    /// Says whether the shards' own sockets are to get their datagrams. Returns whether they do.
+    pub(crate) fn steer(&self, to_shards: bool) -> bool {
+        let shards = if to_shards { self.shards.len() } else { 0 };
+        !self.shards.is_empty() && os::steer(&self.udp, shards).is_ok() && to_shards
+    }
+
+    /// Tells the operator what the system refuses a node that needs several shards.
+    pub(crate) fn warn_if_slow(&self) {
+        if self.shards.is_empty() {
+            tracing::warn!(
+                "the system cannot steer datagrams to the node's shards, so they share one socket, which is slower"
+            );
+        }
+        if self.offloads && !(self.has_gso() && self.has_gro()) {
+            tracing::warn!("the system refuses GSO or GRO, so the node carries less than it could");
         }
     }
 
     /// The socket that gets the datagrams of this shard, if there are several and the kernel steers.
     pub(crate) fn of_shard(&self, nth: usize) -> Option<&Arc<Self>> {
         self.shards.get(nth)
-    }
-
-    /// The socket from which to send `class` to a peer that has several shards (W2). Its GRO would otherwise join the
-    /// datagrams of several classes, and the kernel would steer them all by the first.
-    pub(super) fn source_of(&self, class: Class) -> &Self {
-        let open = || {
-            let mut address = self.address;
-            address.set_port(0);
-            let source = Self::bind(address, self.buffer_bytes, false).ok()?;
-            // Nothing is ever read from it.
-            SockRef::from(&source.udp).set_recv_buffer_size(0).ok().map(|()| source.into())
-        };
-        let source = self.sources.get(usize::from(class.get())).filter(|_| class != Class::FIRST);
-        source.and_then(|it| it.get_or_init(open).as_deref()).unwrap_or(self)
-    }
-
-    fn open_sources(&self) -> impl Iterator<Item = &Self> {
-        self.sources.iter().filter_map(|it| it.get()?.as_deref())
     }
 
     /// The address to which the socket is bound.
@@ -205,9 +186,8 @@ impl Socket {
         // An error only says that nothing is waiting, or that an earlier datagram bounced.
         let _ = os::receive(&self.udp, buffers, &mut inbox.metas);
         if !inbox.metas.is_empty() {
-            let datagrams = inbox.metas.iter().map(RecvMeta::datagrams).sum();
             let mut overflows = self.overflows.lock().expect("no holder panics");
-            overflows.weigh(datagrams, inbox.metas.len());
+            overflows.weigh(inbox.len(), inbox.metas.len());
         }
     }
 
@@ -222,18 +202,7 @@ impl Socket {
 
     /// The memory of the sent datagrams that have not yet left the machine.
     pub(crate) fn queued_bytes(&self) -> usize {
-        self.sending.queued_bytes() + self.open_sources().map(Self::queued_bytes).sum::<usize>()
-    }
-
-    /// Waits until it is worth trying to send again: a millisecond, or less if the buffer has room sooner.
-    pub(crate) fn wait_for_room(&self) {
-        let timeout = Timespec { tv_sec: 0, tv_nsec: 1_000_000 };
-        _ = poll(&mut [PollFd::new(&self.sending.current(), PollFlags::OUT)], Some(&timeout));
-    }
-
-    /// Waits until a datagram can be received, or `timeout` has passed.
-    pub(crate) fn wait_for_datagram(&self, timeout: Duration) {
-        _ = poll(&mut [PollFd::new(self, PollFlags::IN)], timeout.try_into().ok().as_ref());
+        self.sending.queued_bytes()
     }
 
     /// Whether a [`GsoBatch`] may hold several datagrams.
@@ -302,12 +271,16 @@ impl AsFd for Socket {
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
     use kestrel_protocol::WIRE_VERSION;
+    use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
     use super::*;
 
     fn next_at(socket: &Socket) -> (SocketAddr, Vec<u8>) {
         // The limit is there only so that a lost datagram fails the test.
-        socket.wait_for_datagram(Duration::from_secs(30));
+        _ = poll(
+            &mut [PollFd::new(socket, PollFlags::IN)],
+            Some(&Timespec { tv_sec: 30, tv_nsec: 0 }),
+        );
         let mut inbox = Inbox::default();
         socket.receive(&mut inbox);
         let (&from, bytes) = inbox.with_sources().next().expect("a datagram has come");
@@ -323,7 +296,7 @@ mod tests {
             let to = SocketAddr::from(([127, 0, 0, 1], socket.address().port()));
             peer.send_to(&[WIRE_VERSION, 1], to).unwrap();
             assert_eq!(next_at(&socket).1, [WIRE_VERSION, 1]);
-            socket.begin_steering();
+            assert!(socket.steer(true));
             let classes = (0..16).map(|it| (vec![WIRE_VERSION, it], Some(usize::from(it % 4))));
             let others =
                 [&[WIRE_VERSION, 0x20][..], &[WIRE_VERSION, 16], &[0x47, 1], &[WIRE_VERSION]];
@@ -333,22 +306,11 @@ mod tests {
                 let taker = shard.map_or(&socket, |nth| socket.of_shard(nth).unwrap());
                 assert_eq!(next_at(taker).1, datagram);
             }
+            assert!(!socket.steer(false));
+            peer.send_to(&[WIRE_VERSION, 2], to).unwrap();
+            assert_eq!(next_at(&socket).1, [WIRE_VERSION, 2]);
             let second = Socket::bind_for_shards(socket.address(), 1 << 16, true, width);
             assert_eq!(second.unwrap_err().kind(), io::ErrorKind::AddrInUse);
         }
-    }
-
-    #[test]
-    fn each_class_but_the_first_leaves_from_a_port_of_its_own() {
-        let [socket, peer] =
-            [(); 2].map(|()| Socket::bind(([127, 0, 0, 1], 0).into(), 1 << 16, true).unwrap());
-        let source = |class| {
-            let batch = GsoBatch { to: peer.address(), from: None, bytes: &[1], datagram_len: 1 };
-            socket.source_of(Class::new(class).unwrap()).send(&[batch]).unwrap();
-            next_at(&peer).0
-        };
-        assert_eq!([0, 0x20].map(source), [socket.address(); 2]);
-        let [one, two, again] = [1, 2, 1].map(source);
-        assert!(one == again && one != two && ![one, two].contains(&socket.address()));
     }
 }

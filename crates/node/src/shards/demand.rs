@@ -1,72 +1,72 @@
-//! Whether the blocks that are passing need several shards, and how many a node then takes.
+//! Whether a node needs several shards, by the processor time that its packet thread and its shards use.
 //!
-//! Several shards cost wake-ups and shorter runs, which is two fifths more for small blocks. So a node begins with one. Once that
-//! is not enough, it takes as many as its cluster's largest blocks need, and keeps them. See journal/shards.md.
+//! The cause does not matter: shreds, relaying, leading, catching up or a flood. Several shards cost wake-ups and shorter runs, so
+//! the same load counts for more with them, and a node near the limit does not swing. See journal/shard-threads.md.
 
 use std::time::Duration;
 
-use kestrel_protocol::{Cluster, Counter, Counters, Time, UNDECLARED_LINK_MBIT, Width};
-use kestrel_shred::{PAYLOAD_BYTES, PublicKey};
+use kestrel_protocol::{Time, Width};
+use rustix::time::{ClockId, clock_gettime};
 
-/// The bytes of blocks a second that keep a core busy, at a node that relays nothing.
-const TAKEN_BY_A_CORE: f64 = 400e6;
+/// Work comes in bursts, so one thread should be busy for at most half its time. It is not enough once the work has run this far
+/// ahead of that, which is after this long without a break.
+const LONGEST_LEAD: Duration = Duration::from_millis(20);
 
-/// The bytes a second that a core relays.
-const RELAYED_BY_A_CORE: f64 = 1500e6;
+/// One is enough again once that has not happened for this long.
+pub(super) const CALM: Duration = Duration::from_secs(10);
 
-/// About what a member receives, and so all members send, for each byte of a block.
-const WIRE_BYTES: f64 = 1.6;
+/// A thread reads its clock at most this often, since that is a system call.
+const METER_PERIOD: Duration = Duration::from_millis(4);
 
-/// Shreds come in bursts, so a shard should be busy for at most this share of its time.
-const BUSIEST_SHARD: f64 = 0.5;
+/// More shards than this gain nothing on a link of 10 Gbit/s.
+const MOST_SHARDS: usize = 8;
 
-/// One shard is not enough once its work has run this far ahead of that share. A block of 32 MB does not do that.
-const LONGEST_LEAD: Duration = Duration::from_millis(400);
-
-/// The shards that it takes to take and relay so many bytes a second, or the seconds that one needs for so many bytes.
-fn shards_for(taken: f64, relayed: f64) -> f64 {
-    (taken / TAKEN_BY_A_CORE + relayed / RELAYED_BY_A_CORE) / BUSIEST_SHARD
+/// The shards that a node takes when one is not enough, if it may use so many `cores`.
+pub fn usual_width(cores: usize) -> Width {
+    Width::new(1 << cores.clamp(1, MOST_SHARDS).ilog2())
+        .expect("it is a power of two within the limit")
 }
 
-/// Follows the work of the one shard. Only shreds that were of use count, so no flood can make a node take more.
+/// The processor time of the one thread that uses it.
 #[derive(Default)]
-pub(super) struct Demand {
-    counted: [u64; 2],
-    done_at: Time,
+pub(super) struct Meter {
+    read_at: Time,
+    used: Duration,
 }
 
-impl Demand {
-    pub(super) fn is_too_high(&mut self, now: Time, counters: &Counters) -> bool {
-        let counted = [Counter::PacketShredNew, Counter::RelayedPackets].map(|it| counters[it]);
-        let before = std::mem::replace(&mut self.counted, counted);
-        let [taken, relayed] =
-            [0, 1].map(|it| (counted[it] - before[it]) as f64 * PAYLOAD_BYTES as f64);
-        self.done_at = self.done_at.max(now) + Duration::from_secs_f64(shards_for(taken, relayed));
-        self.done_at - now > LONGEST_LEAD
+impl Meter {
+    /// What the thread has used since the last reading, if another is due.
+    pub(super) fn take(&mut self, now: Time) -> Option<Duration> {
+        (now >= self.read_at + METER_PERIOD).then(|| {
+            let used = clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or(self.used);
+            self.read_at = now;
+            used.saturating_sub(std::mem::replace(&mut self.used, used))
+        })
     }
 }
 
-/// The most shards that the node with `key` has a use for, if it may use so many `cores`.
-pub fn usual_width(cluster: &Cluster, key: &PublicKey, now: Time, cores: usize) -> Width {
-    let epoch = cluster.epoch_at(now);
-    let Some(me) = cluster.index_of(key).and_then(|it| epoch.member(it)) else { return Width::ONE };
-    let slot_bytes = (cluster.largest_block_bytes() * cluster.lanes().count()) as f64;
-    let link_mbit = if me.link_mbit > 0 { me.link_mbit } else { UNDECLARED_LINK_MBIT };
-    let link_bytes = f64::from(link_mbit) * 1e6 / 8.0;
-    let rate = (slot_bytes / cluster.clock().slot_len.as_secs_f64()).min(link_bytes / WIRE_BYTES);
-    let all_stake: f64 = epoch.members().iter().map(|it| it.stake as f64).sum();
-    let copies = WIRE_BYTES * epoch.members().len() as f64 * me.stake as f64 / all_stake;
-    // At high rates the caps on duty leave even a small stake an even share.
-    width_for(rate, (rate * copies.max(WIRE_BYTES)).min(link_bytes), cores)
+#[derive(Default)]
+pub(super) struct Demand {
+    noted_at: Time,
+    /// When a thread that is busy for half its time would have done the work so far.
+    done_at: Time,
+    high_until: Time,
 }
 
-fn width_for(taken: f64, relayed: f64, cores: usize) -> Width {
-    let least = shards_for(taken, relayed);
-    // A batch of sets is all in one shard, so several are never evenly busy.
-    let needed = if least > 1.0 { (2.0 * least).ceil() as usize } else { 1 };
-    let needed = needed.min(cores).next_power_of_two();
-    let most = 1 << cores.clamp(1, Width::MAX.get()).ilog2();
-    Width::new(needed.min(most)).expect("it is a power of two within the limit")
+impl Demand {
+    /// Notes the `work` since the last call, which is taken to have come as late as it can have.
+    pub(super) fn note(&mut self, now: Time, work: Duration) {
+        let began = std::mem::replace(&mut self.noted_at, now).max(now - work);
+        let done_at = self.done_at.max(began) + 2 * work;
+        if done_at > now + LONGEST_LEAD {
+            self.high_until = now + CALM;
+        }
+        self.done_at = done_at.min(now + LONGEST_LEAD);
+    }
+
+    pub(super) fn is_high(&self, now: Time) -> bool {
+        now < self.high_until
+    }
 }
 
 #[cfg(test)]
@@ -74,31 +74,32 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_node_takes_what_its_blocks_need_and_its_cores_allow() {
-        let width =
-            |mb: f64, copies: f64, cores| width_for(mb * 1e6, mb * 1e6 * copies, cores).get();
-        assert_eq!(
-            [20.0, 80.0, 250.0, 600.0, 1100.0].map(|it| width(it, 1.0, 32)),
-            [1, 1, 4, 8, 16]
-        );
-        assert_eq!([1, 2, 3, 7, 64].map(|cores| width(9000.0, 1.0, cores)), [1, 2, 2, 4, 16]);
-        assert_eq!(width(20.0, 45.0, 8), 4);
+    fn a_node_takes_what_its_cores_allow() {
+        assert_eq!([0, 1, 2, 3, 7, 8, 64].map(|it| usual_width(it).get()), [1, 1, 2, 2, 4, 8, 8]);
     }
 
-    /// After how many ms one shard is not enough for blocks of so many MB, which come at once and are relayed twice.
-    fn outgrown_after(block_mb: usize, slot_ms: u64) -> Option<u64> {
-        let (mut demand, mut counters) = (Demand::default(), Counters::default());
-        (0..60_000).step_by(slot_ms as usize).find(|&at| {
-            counters.add(Counter::PacketShredNew, block_mb * 1000);
-            counters.add(Counter::RelayedPackets, block_mb * 2000);
-            demand.is_too_high(Time::from_unix_ms(at), &counters)
-        })
+    /// The first and the last ms of a minute in which the demand is high, if each ms brings so many µs of work.
+    fn high(work_us: impl Fn(u64) -> u64) -> Option<(u64, u64)> {
+        let mut demand = Demand::default();
+        let high = Vec::from_iter((0..60_000).filter(|&ms| {
+            let now = Time::from_unix_ms(1000 + ms);
+            demand.note(now, Duration::from_micros(work_us(ms)));
+            demand.is_high(now)
+        }));
+        high.first().copied().zip(high.last().copied())
     }
 
     #[test]
-    fn only_a_lasting_stream_of_over_about_130_mb_a_second_outgrows_one_shard() {
-        assert_eq!([outgrown_after(32, 400), outgrown_after(4, 50)], [None; 2]);
-        assert!(outgrown_after(8, 50).is_some_and(|it| it < 2000));
-        assert!(outgrown_after(8, 13).is_some_and(|it| it < 200));
+    fn under_half_a_core_needs_one_shard_even_in_short_bursts() {
+        assert_eq!(high(|_| 490), None);
+        assert_eq!(high(|ms| if ms % 50 < 19 { 1000 } else { 0 }), None);
+    }
+
+    #[test]
+    fn a_long_burst_or_a_lasting_load_needs_several_until_it_has_been_calm_for_a_while() {
+        assert_eq!(high(|ms| if ms < 30 { 1000 } else { 0 }), Some((20, 10_028)));
+        assert_eq!(high(|_| 600), Some((98, 59_999)));
+        // A load of many cores leaves no debt.
+        assert_eq!(high(|ms| if ms < 5000 { 8000 } else { 100 }), Some((1, 14_998)));
     }
 }

@@ -1,164 +1,305 @@
 //! The threads of a node that has several shards, and the packet thread's end of them.
 //!
 //! Each has a socket on the node's port, to which the kernel steers its classes. It reads, checks, relays, sends and rebuilds,
-//! and tells the packet thread of sets. A node with one shard has none of this, until it [outgrows](demand) that.
+//! and tells the packet thread of sets. A node has one shard, on the packet thread, while its [`demand`] is low.
 
 mod demand;
+mod flood;
+mod repeats;
+#[cfg(test)]
+mod tests;
 mod thread;
+mod trays;
 
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
 use crossbeam_channel::{Receiver, Sender};
-use kestrel_protocol::{Counter, Delivery, Reports, Time, Width};
+use kestrel_protocol::{Counter, Counters, Delivery, Remote, Reports, Time, Width};
 
-use self::demand::Demand;
 pub use self::demand::usual_width;
+use self::demand::{Demand, Meter};
+use self::flood::{Filter, FloodWatch};
 pub(crate) use self::thread::Setting;
-use self::thread::ShardThread;
+use self::thread::{Links, ShardThread};
+pub(crate) use self::trays::{CORE, DATAGRAMS_PER_BUFFER};
+use self::trays::{Dropped, Trays};
 use crate::client::command::Command;
 use crate::hook::ShardHook;
 use crate::joiner::Joiner;
 use crate::layers::Layers;
 use crate::net::outbox::Outbox;
-use crate::net::socket::Socket;
+use crate::net::socket::{Inbox, Socket};
 use crate::waker::Waker;
 
 /// The most datagrams that have reached the packet thread and wait for one shard. Further ones are dropped and counted.
 const MOST_HANDED_DATAGRAMS: usize = 8192;
 
+/// What a thread is told.
 enum Post {
+    Shard(Box<Remote>),
     Deliveries(Vec<Delivery>),
+    GiveBack,
     /// The node has moved to another port.
     Socket(Arc<Socket>),
     Stop,
 }
 
-/// What a thread shows the packet thread.
+/// What a thread says. Its shard bounds the reports.
+enum Said {
+    Reports(Reports),
+    Shard(Box<Remote>),
+}
+
+/// What a thread shows the others.
 struct Board {
-    waker: Waker,
+    waker: Arc<Waker>,
     handed_datagrams: AtomicUsize,
-    /// The datagrams that it has read from its own socket, and their length.
+    /// The datagrams that its shard has been given, and their length.
     packets: AtomicU64,
     bytes: AtomicU64,
-    /// Since when datagrams have waited in that socket; [`Time::NEVER`] if it keeps up.
+    /// Since when datagrams have waited for it; [`Time::NEVER`] if it keeps up.
     unread_since: AtomicU64,
+    /// The processor time that it has used since the packet thread last looked.
+    work_ns: AtomicU64,
 }
 
-struct End {
-    posts: Sender<Post>,
-    /// The shard itself bounds these.
-    reports: Receiver<Reports>,
-    board: Arc<Board>,
-}
-
-impl End {
-    fn post(&self, post: Post, is_urgent: bool) {
-        // A thread that has panicked has stopped the node.
-        _ = self.posts.send(post);
-        if is_urgent {
-            self.board.waker.wake();
-        }
+impl Board {
+    fn new() -> io::Result<Self> {
+        let (handed_datagrams, packets, bytes, work_ns) = Default::default();
+        let (waker, unread_since) = (Waker::new()?.into(), Time::NEVER.0.into());
+        Ok(Self { waker, handed_datagrams, packets, bytes, unread_since, work_ns })
     }
 }
 
-/// What a node that still has one shard needs in order to take more.
+/// How a node runs several shards.
 pub(crate) struct Plan {
     pub(crate) width: Width,
-    /// What the threads send like; `None` if they send through the packet thread.
+    /// Whether it has them all the time.
+    pub(crate) is_fixed: bool,
+    /// What the threads send like; `None` if they read and send through the packet thread, for the sake of its hook.
     pub(crate) outbox: Option<Outbox>,
     /// One for each thread, or none.
     pub(crate) hooks: Vec<Box<dyn ShardHook>>,
     pub(crate) setting: Setting,
 }
 
+enum State {
+    One,
+    Several,
+    /// The threads are giving their shards back. Deliveries wait in the core meanwhile.
+    Narrowing(Vec<Option<Box<Remote>>>),
+}
+
 /// Dropping this waits for the threads, so that the port is free afterwards.
-#[derive(Default)]
 pub(crate) struct Shards {
-    plan: Option<Plan>,
+    plan: Plan,
+    state: State,
+    meter: Meter,
     demand: Demand,
-    ends: Vec<End>,
+    flood: FloodWatch,
+    /// Whether the kernel steers datagrams to the shards' own sockets at present.
+    is_steered: bool,
+    trays: Arc<Trays>,
+    /// These are by shard, and empty until the node first needs several.
+    boards: Arc<[Board]>,
+    ends: Vec<(Sender<Post>, Receiver<Said>)>,
     threads: Joiner,
 }
 
 impl Shards {
-    pub(crate) fn new(plan: Plan) -> Self {
-        let mut shards = Self::default();
-        shards.plan = Some(plan).filter(|it| it.width > Width::ONE);
-        shards
+    pub(crate) fn new(plan: Plan, protocol: &mut Layers) -> io::Result<Self> {
+        let (meter, demand, flood, is_steered, boards, ends, threads) = Default::default();
+        let (state, trays) = (State::One, Trays::new(plan.width).into());
+        let mut shards =
+            Self { plan, state, meter, demand, flood, is_steered, trays, boards, ends, threads };
+        if shards.plan.is_fixed && shards.plan.width > Width::ONE {
+            shards.widen(protocol)?;
+        }
+        Ok(shards)
     }
 
-    /// Takes several shards once the load calls for them. If the system refuses a thread, the node goes on with one.
-    pub(crate) fn follow_demand(&mut self, now: Time, protocol: &mut Layers) {
-        if self.plan.is_some() && self.demand.is_too_high(now, protocol.counters()) {
-            match self.start(protocol) {
-                Ok(()) => tracing::info!(shards = self.count(), "blocks have outgrown one shard"),
-                Err(error) => tracing::warn!(%error, "cannot start threads for several shards"),
+    /// Follows the load, and passes on all that `protocol` has for the shards. Call this at the end of each turn.
+    pub(crate) fn end_turn(&mut self, now: Time, protocol: &mut Layers) {
+        if self.flood.is_due(now) {
+            self.flood.judge(now, protocol, self.trays.junk());
+            self.follow_flood(protocol);
+        }
+        if !self.plan.is_fixed && self.plan.width > Width::ONE {
+            self.follow_demand(protocol);
+        }
+        self.deliver(protocol);
+    }
+
+    fn follow_demand(&mut self, protocol: &mut Layers) {
+        let now = self.plan.setting.clock.now();
+        let Some(own) = self.meter.take(now) else { return };
+        let of_shards = self.boards.iter().map(|it| it.work_ns.swap(0, Relaxed)).sum();
+        self.demand.note(now, own + Duration::from_nanos(of_shards));
+        match (&self.state, self.demand.is_high(now)) {
+            (State::One, true) => match self.widen(protocol) {
+                Ok(()) => tracing::info!(shards = self.count(), "the load needs several shards"),
+                Err(error) => {
+                    tracing::warn!(%error, "cannot start threads, so the node keeps to one shard");
+                    self.plan.width = Width::ONE;
+                }
+            },
+            (State::Several, false) => {
+                self.state = State::Narrowing(self.ends.iter().map(|_| None).collect());
+                self.direct_datagrams();
+                self.plan.outbox.iter().for_each(|it| it.set_helpers(Vec::new()));
+                self.post_to_all(|| Post::GiveBack);
             }
+            _ => {}
         }
     }
 
-    /// Carries the plan out. The sets are given away only once every thread is there.
-    pub(crate) fn start(&mut self, protocol: &mut Layers) -> io::Result<()> {
-        let Some(Plan { width, outbox, mut hooks, setting }) = self.plan.take() else {
-            return Ok(());
-        };
-        let (mut threads, mut waiting) = (Joiner::default(), Vec::new());
-        for _ in 0..width.get() {
-            let ((give, given), mailer) = (crossbeam_channel::bounded(1), setting.mailer.clone());
+    /// The sets are given away only once every thread is there.
+    fn widen(&mut self, protocol: &mut Layers) -> io::Result<()> {
+        if self.ends.is_empty() {
+            self.start_threads()?;
+        }
+        let Plan { width, outbox, .. } = &self.plan;
+        for (nth, shard) in protocol.split(*width, outbox.is_some()).into_iter().enumerate() {
+            self.post(nth, Post::Shard(shard.into()), true);
+        }
+        outbox
+            .iter()
+            .for_each(|it| it.set_helpers(self.boards.iter().map(|it| it.waker.clone()).collect()));
+        self.state = State::Several;
+        self.follow_flood(protocol);
+        Ok(())
+    }
+
+    fn start_threads(&mut self) -> io::Result<()> {
+        let Plan { width, outbox, hooks, setting, .. } = &mut self.plan;
+        if outbox.is_some() {
+            setting.socket.warn_if_slow();
+        }
+        self.boards = (0..width.get()).map(|_| Board::new()).collect::<io::Result<_>>()?;
+        for nth in 0..width.get() {
+            let ((post, posts), (said, heard)) =
+                (crossbeam_channel::unbounded(), crossbeam_channel::unbounded());
+            let (boards, trays) = (self.boards.clone(), self.trays.clone());
+            let (outbox, hook) = (outbox.as_ref().map(Outbox::sibling), hooks.pop());
+            let links = Links { posts, said, boards, trays, outbox, hook };
+            let (thread, mailer) =
+                (ShardThread::new(nth, links, setting.clone()), setting.mailer.clone());
             let guarded = move || {
-                if catch_unwind(AssertUnwindSafe(|| given.recv().map(ShardThread::run))).is_err() {
+                if catch_unwind(AssertUnwindSafe(|| thread.run())).is_err() {
                     mailer.send_now(Command::Stop);
                 }
             };
-            let builder = std::thread::Builder::new().name("kestrel-shard".into());
-            waiting.push((give, Waker::new()?));
-            threads.0.push(builder.spawn(guarded)?);
+            self.threads
+                .0
+                .push(std::thread::Builder::new().name("kestrel-shard".into()).spawn(guarded)?);
+            self.ends.push((post, heard));
         }
-        let shards = protocol.split(width, outbox.is_some()).into_iter().enumerate();
-        for (shard, (give, waker)) in shards.zip(waiting) {
-            let (posts, taken) = crossbeam_channel::unbounded();
-            let (report, reports) = crossbeam_channel::unbounded();
-            let (handed_datagrams, packets, bytes) = Default::default();
-            let unread_since = Time::NEVER.0.into();
-            let board = Arc::new(Board { waker, handed_datagrams, packets, bytes, unread_since });
-            let outbox = outbox.as_ref().map(Outbox::sibling);
-            _ = give.send(ShardThread::new(
-                shard,
-                (taken, report, board.clone()),
-                (outbox, hooks.pop()),
-                &setting,
-            ));
-            self.ends.push(End { posts, reports, board });
-        }
-        self.threads = threads;
-        setting.socket.begin_steering();
         Ok(())
+    }
+
+    fn post(&self, nth: usize, post: Post, is_urgent: bool) {
+        // A thread that has panicked has stopped the node.
+        _ = self.ends[nth].0.send(post);
+        if is_urgent {
+            self.boards[nth].waker.wake();
+        }
+    }
+
+    fn post_to_all(&self, post: impl Fn() -> Post) {
+        (0..self.ends.len()).for_each(|nth| self.post(nth, post(), true));
+    }
+
+    /// Whether threads read and send beside the packet thread.
+    pub(crate) fn are_helping(&self) -> bool {
+        matches!(self.state, State::Several) && self.plan.outbox.is_some()
+    }
+
+    fn follow_flood(&mut self, protocol: &Layers) {
+        let filters = self.flood.is_on && self.are_helping();
+        self.trays.set_filter(filters.then(|| Filter::new(protocol.env.now, protocol)));
+        self.direct_datagrams();
+    }
+
+    /// A flood could be aimed at one thread by its class. So in one the kernel does not steer, and all shards read the first socket.
+    fn direct_datagrams(&mut self) {
+        let steers = self.are_helping() && !self.flood.is_on;
+        if steers != self.is_steered {
+            self.is_steered = self.plan.setting.socket.steer(steers);
+        }
+        let share = self.are_helping() && !self.is_steered;
+        if self.trays.share_a_socket.swap(share, Relaxed) != share {
+            self.boards.iter().for_each(|it| it.waker.wake());
+        }
+    }
+
+    /// Whether the shards read the node's first socket, so that the packet thread must not.
+    pub(crate) fn read_for_the_core(&self) -> bool {
+        self.trays.share_a_socket.load(Relaxed)
+    }
+
+    /// Where the datagrams are that shards have read for the packet thread, once there can be any.
+    pub(crate) fn trays(&self) -> Option<Arc<Trays>> {
+        (!self.ends.is_empty()).then(|| self.trays.clone())
+    }
+
+    /// Looks for a flood of recorded datagrams among those that the packet thread has read itself.
+    pub(crate) fn note_read(&self, inbox: &Inbox) {
+        self.trays.note_repeats(inbox);
+    }
+
+    pub(crate) fn is_flooded(&self) -> bool {
+        self.flood.is_on
+    }
+
+    pub(crate) fn dropped(&self) -> Dropped {
+        self.trays.dropped()
+    }
+
+    /// Adds what the threads have counted on the way to the protocol.
+    pub(crate) fn add_outcomes(&self, counters: &mut Counters) {
+        self.dropped().outcomes.iter().for_each(|(outcome, n)| counters.add(outcome, n as usize));
+        counters.add(Counter::StrayShreds, self.trays.strays.load(Relaxed) as usize);
     }
 
     /// How many shards the node has.
     pub(crate) fn count(&self) -> usize {
-        self.ends.len().max(1)
+        if matches!(self.state, State::One) { 1 } else { self.plan.width.get() }
     }
 
     /// Gives `protocol` what the shards have reported. Like datagrams, reports wait for a busy node's next beat.
-    pub(crate) fn hear(&self, now: Time, protocol: &mut Layers) {
-        for End { reports, .. } in &self.ends {
-            reports.try_iter().take(reports.len()).for_each(|it| protocol.hear(now, it));
+    pub(crate) fn hear(&mut self, now: Time, protocol: &mut Layers) {
+        for (nth, (_, heard)) in self.ends.iter().enumerate() {
+            for said in heard.try_iter().take(heard.len()) {
+                match (said, &mut self.state) {
+                    (Said::Reports(reports), _) => protocol.hear(now, reports),
+                    (Said::Shard(shard), State::Narrowing(back)) => back[nth] = Some(shard),
+                    (Said::Shard(_), _) => {
+                        unreachable!("a thread gives its shard back only when it is asked")
+                    }
+                }
+            }
+        }
+        if let State::Narrowing(back) = &mut self.state
+            && back.iter().all(Option::is_some)
+        {
+            protocol.merge(now, back.drain(..).flatten().map(|it| *it).collect());
+            self.state = State::One;
+            tracing::info!("one shard is enough again");
         }
     }
 
-    /// Passes on all that `protocol` has for the shards. Call this at the end of each turn.
+    /// Passes on all that `protocol` has for the shards.
     pub(crate) fn deliver(&self, protocol: &mut Layers) {
-        if self.ends.is_empty() {
+        if !matches!(self.state, State::Several) {
             return;
         }
         let mut dropped = 0;
         protocol.take_deliveries(|nth, mut deliveries| {
-            let (end, before) = (&self.ends[nth], deliveries.len());
-            let handed = &end.board.handed_datagrams;
+            let (handed, before) = (&self.boards[nth].handed_datagrams, deliveries.len());
             deliveries.retain(|it| {
                 let has_room = |waiting| (waiting < MOST_HANDED_DATAGRAMS).then_some(waiting + 1);
                 !matches!(it, Delivery::Datagram(_))
@@ -166,31 +307,30 @@ impl Shards {
             });
             dropped += before - deliveries.len();
             let is_urgent = deliveries.iter().any(Delivery::is_urgent);
-            end.post(Post::Deliveries(deliveries), is_urgent);
+            self.post(nth, Post::Deliveries(deliveries), is_urgent);
         });
         protocol.out.count_many(Counter::PacketQueueFull, dropped);
     }
 
     /// Has the threads read and send by another socket. They read the former for as long as it is open.
     pub(crate) fn move_to(&mut self, socket: &Arc<Socket>) {
-        if let Some(Plan { outbox, setting, .. }) = &mut self.plan {
-            outbox.iter_mut().for_each(|it| it.move_to(socket.clone()));
-            setting.socket = socket.clone();
-        } else if !self.ends.is_empty() {
-            socket.begin_steering();
-        }
-        self.ends.iter().for_each(|end| end.post(Post::Socket(socket.clone()), true));
+        self.plan.outbox.iter_mut().for_each(|it| it.move_to(socket.clone()));
+        (self.plan.setting.socket, self.is_steered) = (socket.clone(), false);
+        self.post_to_all(|| Post::Socket(socket.clone()));
+        self.direct_datagrams();
     }
 
     /// Since when datagrams have waited for any shard.
     pub(crate) fn unread_since(&self) -> Time {
-        let times = self.ends.iter().map(|it| Time(it.board.unread_since.load(Relaxed)));
-        times.fold(Time::NEVER, Time::min)
+        self.boards
+            .iter()
+            .map(|it| Time(it.unread_since.load(Relaxed)))
+            .fold(Time::NEVER, Time::min)
     }
 
-    /// The datagrams that the threads have read, and their length.
+    /// The datagrams that the shards' threads have given them, and their length.
     pub(crate) fn received(&self) -> (u64, u64) {
-        self.ends.iter().fold((0, 0), |(packets, bytes), End { board, .. }| {
+        self.boards.iter().fold((0, 0), |(packets, bytes), board| {
             (packets + board.packets.load(Relaxed), bytes + board.bytes.load(Relaxed))
         })
     }
@@ -198,6 +338,6 @@ impl Shards {
 
 impl Drop for Shards {
     fn drop(&mut self) {
-        self.ends.iter().for_each(|end| end.post(Post::Stop, true));
+        self.post_to_all(|| Post::Stop);
     }
 }

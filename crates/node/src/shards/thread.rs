@@ -1,4 +1,7 @@
-//! One shard's thread. In each turn it takes the core's orders, reads one batch, and sends and reports what came of them.
+//! One shard's thread. In each turn it takes the core's orders, reads one batch, sends and reports what came of them, and helps
+//! to send the node's backlog.
+//!
+//! It outlasts its shard. While the node has one shard again, it only passes on what was still on its way, and sleeps.
 
 use std::ops::RangeInclusive;
 use std::sync::atomic::Ordering::Relaxed;
@@ -6,14 +9,16 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use crossbeam_channel::{Receiver, Sender};
-use kestrel_protocol::{Beat, Delivery, Remote, Reports, Time, beat};
+use kestrel_protocol::{Beat, Delivery, Remote, Time, beat};
 use kestrel_shred::Slot;
 
-use super::{Board, Post};
+use super::demand::Meter;
+use super::trays::{CORE, DATAGRAMS_PER_BUFFER, Trays};
+use super::{Board, Post, Said};
 use crate::client::mailbox::Mailer;
 use crate::clock::Monotonic;
 use crate::hook::{ShardHook, ThreadWire};
-use crate::net::outbox::{Datagrams, Outbox};
+use crate::net::outbox::{Datagrams, Outbox, TIME_PER_THREAD};
 use crate::net::socket::{Inbox, Socket};
 use crate::quic::Dock;
 use crate::waker::WakeFor;
@@ -25,6 +30,10 @@ const FULLEST_AT_REST: f64 = 0.2;
 /// queue for relaying holds ten times as much of such a burst as a socket does.
 const FULLEST_WHILE_SENDING: f64 = 0.3;
 const LONGEST_SILENCE: Duration = Duration::from_millis(10);
+
+/// A turn takes about this many datagrams from the thread's tray. While a socket is filling it takes no more than it has read, so
+/// that a flood's junk is dropped here, and not at random by the kernel.
+const MOST_FROM_TRAY: usize = 8 * DATAGRAMS_PER_BUFFER;
 
 /// How often a thread looks whether the core has caught up, and whether a former port has been closed.
 const LOOK_PERIOD: Duration = Duration::from_millis(1);
@@ -40,125 +49,193 @@ pub(crate) struct Setting {
     pub(crate) beats: RangeInclusive<Duration>,
 }
 
+/// What a thread has that the node's other threads use too.
+pub(super) struct Links {
+    pub(super) posts: Receiver<Post>,
+    pub(super) said: Sender<Said>,
+    /// By shard.
+    pub(super) boards: Arc<[Board]>,
+    pub(super) trays: Arc<Trays>,
+    /// `None` if the core sends for it.
+    pub(super) outbox: Option<Outbox>,
+    pub(super) hook: Option<Box<dyn ShardHook>>,
+}
+
+/// What a turn has found in the sockets and in the tray.
+#[derive(Default)]
+struct Found {
+    datagrams: usize,
+    /// The most that any socket was full.
+    share: f64,
+    has_left_some: bool,
+}
+
 pub(super) struct ShardThread {
     nth: usize,
-    shard: Remote,
-    posts: Receiver<Post>,
-    reports: Sender<Reports>,
-    board: Arc<Board>,
+    shard: Option<Box<Remote>>,
+    links: Links,
     setting: Setting,
     /// Its socket on the port that the node has just left.
     former: Weak<Socket>,
-    /// `None` if the core sends for it.
-    outbox: Option<Outbox>,
-    hook: Option<Box<dyn ShardHook>>,
     /// The cluster's revision and the running epoch, by which the outbox has its addresses.
     addressed_by: Option<(u64, Slot)>,
     beat: Beat,
-    /// When the latest turn began that emptied the socket.
+    meter: Meter,
+    /// When the latest turn began that left nothing unread.
     emptied_at: Time,
 }
 
 impl ShardThread {
-    pub(super) fn new(
-        (nth, shard): (usize, Remote),
-        (posts, reports, board): (Receiver<Post>, Sender<Reports>, Arc<Board>),
-        (outbox, hook): (Option<Outbox>, Option<Box<dyn ShardHook>>),
-        setting: &Setting,
-    ) -> Self {
-        let (former, addressed_by, beat) = Default::default();
-        let (emptied_at, setting) = (setting.clock.now(), setting.clone());
-        Self {
-            nth,
-            shard,
-            posts,
-            reports,
-            board,
-            setting,
-            former,
-            outbox,
-            hook,
-            addressed_by,
-            beat,
-            emptied_at,
-        }
+    pub(super) fn new(nth: usize, links: Links, setting: Setting) -> Self {
+        let (shard, former, addressed_by, beat, meter, emptied_at) = Default::default();
+        Self { nth, shard, links, setting, former, addressed_by, beat, meter, emptied_at }
     }
 
     pub(super) fn run(mut self) {
-        let (mut inbox, mut sent_at) = (Inbox::default(), self.emptied_at);
+        let (mut inbox, mut sent_at) = (None, Time(0));
         loop {
             let began = self.setting.clock.now();
             if !self.take_posts(began) {
                 return;
             }
-            let sockets = [self.former.upgrade(), self.setting.socket.of_shard(self.nth).cloned()];
-            let is_held_up = self.shard.is_held_up();
-            let (mut is_behind, mut share_found) = (is_held_up, 0.0);
-            for socket in sockets.iter().flatten().filter(|_| !is_held_up) {
-                socket.receive(&mut inbox);
-                share_found = inbox.share_found.max(share_found);
-                is_behind |= inbox.is_full();
-                self.deliver(began, &inbox);
-            }
-            self.note_backlog(began, is_behind);
-            if share_found < FULLEST_WHILE_SENDING || began >= sent_at + LONGEST_SILENCE {
+            let is_held_up = self.shard.as_ref().is_some_and(|it| it.is_held_up());
+            let found = match is_held_up {
+                true => Found { has_left_some: true, ..Found::default() },
+                false => self.read(began, inbox.get_or_insert_default()),
+            };
+            self.note_backlog(began, found.has_left_some);
+            let may_send =
+                found.share < FULLEST_WHILE_SENDING || began >= sent_at + LONGEST_SILENCE;
+            if may_send {
                 sent_at = self.setting.clock.now();
-                self.shard.send(sent_at);
+                self.shard.iter_mut().for_each(|it| it.send(sent_at));
             }
             self.finish_turn();
+            let has_more = found.has_left_some || found.share >= FULLEST_AT_REST;
+            if may_send {
+                self.help(has_more);
+            }
+            if let Some(work) = self.meter.take(began) {
+                self.board().work_ns.fetch_add(work.as_nanos() as u64, Relaxed);
+            }
             if is_held_up {
-                self.wait(None, began + LOOK_PERIOD);
-            } else if !is_behind && share_found < FULLEST_AT_REST {
-                self.sleep(began, &sockets);
+                self.wait(WakeFor::UrgentMail, began + LOOK_PERIOD);
+            } else if !has_more {
+                // Its buffers take megabytes once they have been used.
+                inbox.take_if(|_| self.shard.is_none());
+                self.sleep(began);
             }
         }
     }
 
+    fn board(&self) -> &Board {
+        &self.links.boards[self.nth]
+    }
+
     /// Returns false if the thread is to end.
     fn take_posts(&mut self, now: Time) -> bool {
-        self.board.waker.begin_turn();
-        for post in self.posts.try_iter().take(self.posts.len()) {
-            match post {
-                Post::Deliveries(deliveries) => {
+        self.board().waker.begin_turn();
+        for _ in 0..self.links.posts.len() {
+            match self.links.posts.try_recv() {
+                Ok(Post::Shard(shard)) => self.shard = Some(shard),
+                Ok(Post::Deliveries(deliveries)) => {
                     let handed = deliveries.iter().filter(|it| matches!(it, Delivery::Datagram(_)));
-                    self.board.handed_datagrams.fetch_sub(handed.count(), Relaxed);
-                    deliveries.into_iter().for_each(|it| self.shard.take(now, it));
+                    self.board().handed_datagrams.fetch_sub(handed.count(), Relaxed);
+                    let shard =
+                        self.shard.as_mut().expect("nothing is sent to a thread without one");
+                    deliveries.into_iter().for_each(|it| shard.take(now, it));
                 }
-                Post::Socket(socket) => {
+                Ok(Post::GiveBack) => {
+                    self.finish_turn();
+                    let shard = self.shard.take().expect("it is asked for once");
+                    self.say(Said::Shard(shard), true);
+                }
+                Ok(Post::Socket(socket)) => {
                     let former = self.setting.socket.of_shard(self.nth);
                     self.former = former.map_or_else(Weak::new, Arc::downgrade);
-                    self.outbox.iter_mut().for_each(|it| it.move_to(socket.clone()));
+                    self.links.outbox.iter_mut().for_each(|it| it.move_to(socket.clone()));
                     self.setting.socket = socket;
                 }
-                Post::Stop => return false,
+                Ok(Post::Stop) | Err(_) => return false,
             }
         }
         true
     }
 
-    fn deliver(&mut self, now: Time, inbox: &Inbox) {
-        // The kernel steers what GRO has joined by its first datagram.
-        let own = inbox.with_ends().filter(|(ends, bytes)| !self.setting.quic.takes(ends, bytes));
-        let datagrams = Vec::from_iter(own.map(|(_, bytes)| bytes));
-        if !datagrams.is_empty() {
-            self.board.packets.fetch_add(datagrams.len() as u64, Relaxed);
-            self.board.bytes.fetch_add(datagrams.iter().map(|it| it.len() as u64).sum(), Relaxed);
-            let Self { shard, outbox, hook, .. } = self;
-            match hook.as_mut().zip(outbox.as_mut()) {
-                None => shard.receive_datagrams(now, &datagrams),
-                Some((hook, outbox)) => {
-                    hook.incoming(&mut ThreadWire { now, shard, outbox }, &datagrams)
-                }
+    fn say(&self, said: Said, is_urgent: bool) {
+        // The packet thread is gone only if the node is stopping.
+        _ = self.links.said.send(said);
+        if is_urgent { self.setting.mailer.wake() } else { self.setting.mailer.knock() }
+    }
+
+    /// Its own socket, and the one that it may share with the others.
+    fn sockets(&self) -> [Option<&Arc<Socket>>; 2] {
+        let (socket, is_shared) =
+            (&self.setting.socket, self.links.trays.share_a_socket.load(Relaxed));
+        [socket.of_shard(self.nth), Some(socket).filter(|_| is_shared)]
+    }
+
+    fn read(&mut self, now: Time, inbox: &mut Inbox) -> Found {
+        let (mut found, trays) = (Found::default(), self.links.trays.clone());
+        let [own, shared] = self.sockets().map(|it| it.cloned());
+        for socket in [self.former.upgrade(), own, shared].iter().flatten() {
+            socket.receive(inbox);
+            found.share = inbox.share_found.max(found.share);
+            found.has_left_some |= inbox.is_full();
+            found.datagrams += inbox.len();
+            if inbox.len() > 0 {
+                let (reader, quic) = (self.shard.as_ref().map(|_| self.nth), &self.setting.quic);
+                let sorted = trays.sort(inbox, reader, |ends, it| quic.takes(ends, it));
+                self.knock(sorted.given & !(1 << self.nth));
+                self.deliver(now, &sorted.own);
+            }
+        }
+        let most = if found.share < FULLEST_WHILE_SENDING {
+            MOST_FROM_TRAY
+        } else {
+            found.datagrams.max(1)
+        };
+        let taken = trays.take(self.nth, most, |buffer| match self.shard {
+            Some(_) => self.deliver(now, &Vec::from_iter(buffer.with_ends().map(|it| it.1))),
+            None => {
+                trays.give_to_core(buffer);
+                self.knock(1 << CORE);
+            }
+        });
+        found.has_left_some |= taken >= most;
+        found
+    }
+
+    /// Tells the owners of these trays that they have been given datagrams.
+    fn knock(&self, owners: u32) {
+        let boards = self.links.boards.iter().enumerate();
+        boards.filter(|(nth, _)| owners & 1 << nth != 0).for_each(|(_, it)| it.waker.knock());
+        if owners & 1 << CORE != 0 {
+            self.setting.mailer.knock();
+        }
+    }
+
+    fn deliver(&mut self, now: Time, datagrams: &[&[u8]]) {
+        if datagrams.is_empty() {
+            return;
+        }
+        self.board().packets.fetch_add(datagrams.len() as u64, Relaxed);
+        self.board().bytes.fetch_add(datagrams.iter().map(|it| it.len() as u64).sum(), Relaxed);
+        let (shard, Links { outbox, hook, .. }) = (self.shard.as_deref_mut(), &mut self.links);
+        match hook.as_mut().zip(outbox.as_mut()) {
+            None => shard.into_iter().for_each(|it| it.receive_datagrams(now, datagrams)),
+            Some((hook, outbox)) => {
+                hook.incoming(&mut ThreadWire { now, shard, outbox }, datagrams)
             }
         }
     }
 
     fn note_backlog(&mut self, began: Time, is_behind: bool) {
-        let was_behind = self.board.unread_since.load(Relaxed) != Time::NEVER.0;
-        if is_behind != was_behind {
+        let unread_since = &self.board().unread_since;
+        if is_behind != (unread_since.load(Relaxed) != Time::NEVER.0) {
             // A thread that has slept through an idle time has left nothing unread for so long.
             let since = self.emptied_at.max(began - beat::SHORT);
-            self.board.unread_since.store(if is_behind { since } else { Time::NEVER }.0, Relaxed);
+            unread_since.store(if is_behind { since } else { Time::NEVER }.0, Relaxed);
         }
         if !is_behind {
             self.emptied_at = began;
@@ -166,53 +243,65 @@ impl ShardThread {
     }
 
     fn finish_turn(&mut self) {
-        if let Some(reports) = self.shard.tick(self.setting.clock.now()) {
-            // The packet thread is gone only if the node is stopping.
-            let (is_urgent, mailer) = (reports.is_urgent(), &self.setting.mailer);
-            _ = self.reports.send(reports);
-            if is_urgent { mailer.wake() } else { mailer.knock() }
+        let now = self.setting.clock.now();
+        if let Some(reports) = self.shard.as_mut().and_then(|it| it.tick(now)) {
+            let is_urgent = reports.is_urgent();
+            self.say(Said::Reports(reports), is_urgent);
         }
-        let Some(outbox) = &mut self.outbox else { return };
-        let (cluster, now) = self.shard.addressed_by();
-        let epochs = Some((cluster.revision(), cluster.epoch_at(now).spec().first_slot));
-        if std::mem::replace(&mut self.addressed_by, epochs) != epochs {
-            outbox.addresses = cluster.indices().map(|it| cluster.address(it, now)).collect();
+        let Links { outbox: Some(outbox), hook, .. } = &mut self.links else { return };
+        let mut hooked = Vec::new();
+        if let Some(shard) = &mut self.shard {
+            let (cluster, now) = shard.addressed_by();
+            let epochs = Some((cluster.revision(), cluster.epoch_at(now).spec().first_slot));
+            if std::mem::replace(&mut self.addressed_by, epochs) != epochs {
+                outbox.addresses = cluster.indices().map(|it| cluster.address(it, now)).collect();
+            }
+            shard.flush(|train| match hook {
+                None => outbox.push_for_member(train.to, Datagrams::Train(train)),
+                Some(_) => hooked.push(train),
+            });
         }
-        if let Some(hook) = &mut self.hook {
-            let mut trains = Vec::new();
-            self.shard.flush(|train| trains.push(train));
-            let now = self.setting.clock.now();
-            let mut wire = ThreadWire { now, shard: &mut self.shard, outbox };
-            trains.into_iter().for_each(|train| hook.outgoing_train(&mut wire, train));
+        if let Some(hook) = hook {
+            let mut wire = ThreadWire { now, shard: self.shard.as_deref_mut(), outbox };
+            hooked.into_iter().for_each(|train| hook.outgoing_train(&mut wire, train));
             if hook.next_deadline() <= now {
                 hook.tick(&mut wire);
             }
-        } else {
-            self.shard.flush(|train| outbox.push_for_member(train.to, Datagrams::Train(train)));
         }
-        outbox.flush(Duration::MAX);
+        outbox.flush(|it| if it.has_idle_helper() { TIME_PER_THREAD } else { Duration::MAX });
+    }
+
+    /// Sends some of the backlog, unless the thread has other work and another has none.
+    fn help(&mut self, has_more: bool) {
+        let Some(outbox) = self.links.outbox.as_mut().filter(|it| it.help_in().is_zero()) else {
+            return;
+        };
+        let is_due = |it: &Remote| it.send_at() <= self.setting.clock.now();
+        if !(has_more || self.shard.as_deref().is_some_and(is_due)) || !outbox.has_idle_helper() {
+            outbox.help();
+        }
     }
 
     /// Rests until the next beat, and then sleeps until there is anything to do. Orders and timers end a rest too.
-    fn sleep(&mut self, began: Time, sockets: &[Option<Arc<Socket>>; 2]) {
-        let beats = &self.setting.beats;
-        let length = self.shard.beat().min(beat::SHORT).min(*beats.end()).max(*beats.start());
-        let rested_at = began + self.beat.spend(began, length);
-        let due_at = match sockets[0] {
-            Some(_) => self.shard.wake_at().min(began + LOOK_PERIOD),
-            None => self.shard.wake_at(),
-        };
-        self.wait(None, rested_at.min(self.shard.send_at()));
-        let hook_at = self.hook.as_ref().map_or(Time::NEVER, |it| it.next_deadline());
-        if rested_at < self.shard.send_at() {
-            self.wait(sockets[1].as_deref(), due_at.min(hook_at));
+    fn sleep(&mut self, began: Time) {
+        let mut due_at = self.links.hook.as_ref().map_or(Time::NEVER, |it| it.next_deadline());
+        if self.former.strong_count() > 0 {
+            due_at = due_at.min(began + LOOK_PERIOD);
         }
+        if let Some(shard) = &self.shard {
+            let beats = &self.setting.beats;
+            let length = shard.beat().min(beat::SHORT).min(*beats.end()).max(*beats.start());
+            let rested_at = began + self.beat.spend(began, length);
+            due_at = due_at.min(shard.wake_at());
+            self.wait(WakeFor::UrgentMail, rested_at.min(shard.send_at()));
+        }
+        self.wait(WakeFor::Anything(self.sockets().map(|it| it.map(|it| &**it))), due_at);
     }
 
-    fn wait(&self, socket: Option<&Socket>, until: Time) {
-        let (waker, timeout) = (&self.board.waker, until - self.setting.clock.now());
-        waker.wait(socket.map_or(WakeFor::UrgentMail, WakeFor::Anything), timeout, || {
-            waker.has_urgent()
-        });
+    fn wait(&self, wake_for: WakeFor, until: Time) {
+        let help_in = || self.links.outbox.as_ref().map_or(Duration::MAX, Outbox::help_in);
+        let (waker, timeout) =
+            (&self.board().waker, help_in().min(until - self.setting.clock.now()));
+        waker.wait(wake_for, timeout, || waker.has_urgent() || help_in().is_zero());
     }
 }

@@ -449,7 +449,7 @@ fn on_a_full_disk_a_call_fails_rather_than_hangs_and_the_node_recovers() {
 fn a_flood_is_filtered_out_and_counted_while_blocks_get_through() {
     let rig = Rig::new(3);
     let mut config = rig.config(1);
-    config.flood_filter_threads = 2;
+    config.shards = kestrel_protocol::Width::new(2);
     let nodes = [rig.start(0), Node::start(config).unwrap(), rig.start(2)];
     let (victim, stranger) = (&nodes[1], UdpSocket::bind("127.0.0.1:0").unwrap());
     let flood = || (0..2000).for_each(|_| drop(stranger.send_to(&[9; 20], victim.address())));
@@ -528,7 +528,7 @@ fn a_loser_that_its_leader_did_not_sign_is_no_version_of_a_slot_above_the_root()
 fn a_follower_greets_its_upstream_and_is_fed_while_that_filters_a_flood() {
     let rig = Rig::new(1);
     let mut config = rig.config(0);
-    (config.flood_filter_threads, config.feed.anyone_up_to) = (2, 1);
+    (config.shards, config.feed.anyone_up_to) = (kestrel_protocol::Width::new(2), 1);
     let upstream = Node::start(config).unwrap();
     let stranger = UdpSocket::bind("127.0.0.1:0").unwrap();
     let flood = || (0..2000).for_each(|_| drop(stranger.send_to(&[9; 20], upstream.address())));

@@ -2,14 +2,15 @@
 
 use std::net::UdpSocket;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use kestrel_node::net::usual_width;
 use kestrel_node::protocol::{
-    Authenticator, Body, Class, Counter, Route, Train, ValidatorIndex, Width,
+    Authenticator, Body, Class, Counter, Route, Train, ValidatorIndex, WIRE_VERSION, Width,
 };
 use kestrel_node::shred::{CodedSet, Shredder};
-use kestrel_node::{Cluster, Error, Event, Hook, Node, ShardHook, ShardWire, Slot, Time};
+use kestrel_node::{Cluster, Error, Event, Hook, Node, ShardHook, ShardWire, Slot, Time, Wire};
 
 use crate::rig::{Rig, contents, free_address, pause, publish, read, run, told};
 
@@ -27,8 +28,11 @@ fn start(rig: &Rig, index: usize, shards: usize, hook: Option<Box<dyn Hook>>) ->
 }
 
 async fn pass_a_block(leader: &Node, others: &[Node], seed: u8) -> Result<(), Error> {
-    let bytes = contents(2_000_000, seed);
-    let block = publish(leader, None, &bytes).await?;
+    pass_bytes(leader, others, &contents(2_000_000, seed)).await
+}
+
+async fn pass_bytes(leader: &Node, others: &[Node], bytes: &[u8]) -> Result<(), Error> {
+    let block = publish(leader, None, bytes).await?;
     for node in others {
         told(node, Event::Connected(block)).await?;
         assert!(read(node, block).await? == bytes);
@@ -121,19 +125,93 @@ fn each_shard_has_a_hook_of_its_own_which_can_hold_datagrams_back() {
     });
 }
 
+/// While it is told to, it keeps the packet thread busy.
+#[derive(Clone, Default)]
+struct Toil(Arc<AtomicBool>);
+
+impl Toil {
+    fn work(&self) {
+        let until = Instant::now() + Duration::from_millis(1);
+        while self.0.load(Relaxed) && Instant::now() < until {}
+    }
+}
+
+impl Hook for Toil {
+    fn for_shard(&self) -> Option<Box<dyn ShardHook>> {
+        struct Plain;
+        impl ShardHook for Plain {}
+        Some(Box::new(Plain))
+    }
+
+    fn tick(&mut self, _: &mut Wire) {
+        self.work();
+    }
+
+    fn next_deadline(&self) -> Time {
+        if self.0.load(Relaxed) { Time(0) } else { Time::NEVER }
+    }
+}
+
 #[test]
-fn a_node_has_one_shard_until_blocks_outgrow_it() {
-    let mut rig = Rig::new(2);
-    (rig.file.slot_ms, rig.file.max_block_bytes) = (50, 32 << 20);
-    rig.file.validators.iter_mut().for_each(|it| it.link_mbit = 10_000);
-    let nodes = rig.start_all();
-    let cores = std::thread::available_parallelism().unwrap().get();
-    let most = usual_width(&rig.config(1).cluster, &rig.keys[1].public(), Time(0), cores).get();
-    assert!(most > 1 || cores == 1);
+fn a_busy_node_takes_several_shards_amid_its_blocks_and_gives_them_up_when_it_is_calm() {
+    let (rig, toil) = (rig_of(Rig::new(4)), Toil::default());
+    let most = usual_width(std::thread::available_parallelism().unwrap().get()).get();
+    let mut config = rig.config(3);
+    (config.shards, config.hook, config.turn) =
+        (None, Some(Box::new(toil.clone()) as _), Duration::ZERO);
+    let mut nodes = Vec::from_iter((0..3).map(|index| start(&rig, index, 1, None)));
+    nodes.push(Node::start(config).unwrap());
     run(async {
-        pass_a_block(&nodes[0], &nodes[1..], 1).await?;
-        assert_eq!(nodes[1].stats().await?.shards, 1);
+        for (is_busy, shards) in [(true, most), (false, 1), (true, most)] {
+            toil.0.store(is_busy, Relaxed);
+            while nodes[3].stats().await?.shards != shards {
+                pass_bytes(&nodes[0], &nodes[1..], &contents(300_000, 1)).await?;
+            }
+            let before = nodes[3].stats().await?.protocol[Counter::RelayedPackets];
+            pass_bytes(&nodes[0], &nodes[1..], &contents(300_000, 2)).await?;
+            while nodes[3].stats().await?.protocol[Counter::RelayedPackets] == before {
+                pause().await;
+            }
+        }
         Ok(())
+    });
+}
+
+#[test]
+fn a_flood_that_is_aimed_at_one_shard_is_dropped_before_it_gets_there() {
+    /// It counts the junk that a shard is given.
+    #[derive(Clone, Default)]
+    struct Watch(Arc<AtomicUsize>);
+    impl Hook for Watch {
+        fn for_shard(&self) -> Option<Box<dyn ShardHook>> {
+            Some(Box::new(self.clone()))
+        }
+    }
+    impl ShardHook for Watch {
+        fn incoming(&mut self, wire: &mut dyn ShardWire, datagrams: &[&[u8]]) {
+            self.0.fetch_add(datagrams.iter().filter(|it| **it == JUNK).count(), Relaxed);
+            wire.deliver(datagrams);
+        }
+    }
+    const JUNK: [u8; 3] = [WIRE_VERSION, 1, 9];
+    let (rig, watch) = (rig_of(Rig::new(2)), Watch::default());
+    let nodes = [start(&rig, 0, 1, None), start(&rig, 1, 4, Some(Box::new(watch.clone())))];
+    let stranger = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let flood = || (0..2000).for_each(|_| drop(stranger.send_to(&JUNK, nodes[1].address())));
+    let junk = async || nodes[1].stats().await.map(|it| it.protocol[Counter::PacketMalformed]);
+    run(async {
+        while !nodes[1].stats().await?.network.flooded {
+            flood();
+        }
+        loop {
+            let (given, counted) = (watch.0.load(Relaxed), junk().await?);
+            flood();
+            pass_a_block(&nodes[0], &nodes[1..], 1).await?;
+            if watch.0.load(Relaxed) == given && junk().await? >= counted + 1000 {
+                return Ok(());
+            }
+            (0..10).for_each(|_| flood());
+        }
     });
 }
 

@@ -11,6 +11,7 @@ mod queue;
 mod recipients;
 pub mod run;
 
+use std::any::Any;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -49,6 +50,11 @@ impl Indices {
         let number = usize::from(number);
         self.0.resize(self.0.len().max(number + 1), ShredBitmap::default());
         self.0[number].insert(index)
+    }
+
+    fn add_all(&mut self, other: &Self) {
+        self.0.resize(self.0.len().max(other.0.len()), ShredBitmap::default());
+        self.0.iter_mut().zip(&other.0).for_each(|(own, theirs)| own.add_all(theirs));
     }
 
     fn contains(&self, number: u16, index: u8) -> bool {
@@ -222,6 +228,24 @@ impl Router for TreeRouter {
             self.slots.iter().map(|(&slot, state)| (slot, state.without_queues())).collect();
         let (budgets, maps) = (self.budgets.clone(), self.maps.clone());
         Box::new(Self { budgets, between_comparisons, slots, maps, ..Self::new(view) })
+    }
+
+    fn learn_from(&mut self, sibling: &dyn Any) {
+        let sibling: &Self = sibling.downcast_ref().expect("siblings are of one kind");
+        for (&slot, theirs) in &sibling.slots {
+            let SlotRelay { waves, as_first_lap } = self.slots.entry(slot).or_default();
+            for (&id, wave) in &theirs.waves {
+                waves.entry(id).or_default().relayed.add_all(&wave.relayed);
+            }
+            for (&id, (trees, sent)) in &theirs.as_first_lap.0 {
+                as_first_lap
+                    .0
+                    .entry(id)
+                    .or_insert_with(|| (trees.clone(), Indices::default()))
+                    .1
+                    .add_all(sent);
+            }
+        }
     }
 
     fn follow(&mut self, view: &View) {

@@ -43,6 +43,8 @@ pub struct Shard {
     portion: Portion,
     view: View,
     router: Box<dyn Router>,
+    /// Those of shards that have been merged into this one, until they have sent what they had queued.
+    retired: Vec<Box<dyn Router>>,
     sets: Sets,
     parked: Parked,
     /// A forger gets one check here. Its new sets then go to the core, which has a budget for it.
@@ -81,11 +83,34 @@ impl Shard {
         self.sets.split(cluster, width).into_iter().enumerate().map(nth).collect()
     }
 
+    /// Takes back the sets of all the `shards` that [`split`](Self::split) made, whose progress must have been reported.
+    ///
+    /// What they have queued is still sent. Its next turn handles the packets that they had parked.
+    pub fn merge(&mut self, shards: Vec<Self>) {
+        // No order has reached this one since the split, so it goes by theirs.
+        (self.portion, self.view) = (Portion::All, shards[0].view.clone());
+        let heir = shards[0].router.sibling(&self.view, Width::ONE);
+        self.retired.push(std::mem::replace(&mut self.router, heir));
+        for mut shard in shards {
+            self.router.learn_from(&*shard.router);
+            self.retired.push(shard.router);
+            self.sets.merge(shard.sets);
+            self.again.extend(shard.parked.release_all());
+            self.vets_until = self.vets_until.max(shard.vets_until);
+        }
+        self.retired.retain(|it| it.wake_at() < Time::NEVER);
+    }
+
+    fn routers(&mut self) -> impl Iterator<Item = &mut Box<dyn Router>> {
+        self.retired.iter_mut().chain([&mut self.router])
+    }
+
     fn with(portion: Portion, router: Box<dyn Router>, view: View) -> Self {
         Self {
             portion,
             router,
             view,
+            retired: Vec::new(),
             sets: Sets::default(),
             parked: Parked::default(),
             signatures: SignatureBudget::default(),
@@ -117,7 +142,7 @@ impl Shard {
 
     /// When [`Turn::send`] is next needed.
     pub fn send_at(&self) -> Time {
-        self.router.wake_at()
+        self.retired.iter().map(|it| it.wake_at()).fold(self.router.wake_at(), Time::min)
     }
 
     /// When [`Turn::ask_for_maps`] is next needed.
@@ -138,11 +163,13 @@ impl Shard {
                 if !peer.is_guest() {
                     self.sets.purge(&[peer]);
                 }
-                self.router.forget_peer(peer);
+                self.routers().for_each(|it| it.forget_peer(peer));
                 self.parked.forget_peer(peer);
                 self.signatures.forget_peer(peer);
             }
-            Order::ForgetWaves(slots) => self.router.forget(&|slot| slots.contains(&slot)),
+            Order::ForgetWaves(slots) => {
+                self.routers().for_each(|it| it.forget(&|slot| slots.contains(&slot)))
+            }
             Order::Adopt(header) => self.sets.adopt(header),
             Order::Reopen { set, only_asked } => self.sets.reopen(set, only_asked),
             Order::Refuse(set) => self.sets.remove(set),
@@ -172,7 +199,8 @@ impl Turn<'_> {
     /// Sends on the shreds that are queued, as far as the link and the budgets allow.
     pub fn send(&mut self) {
         let (env, out) = self.core.port();
-        self.shard.router.send(env, out);
+        self.shard.routers().for_each(|it| it.send(env, out));
+        self.shard.retired.retain(|it| it.wake_at() < Time::NEVER);
     }
 
     /// Has the core ask for some of the relay maps that packets wait for.
@@ -186,7 +214,8 @@ impl Turn<'_> {
     /// Drops the packets and the waves that have expired. It is due once in each [`SWEEP_PERIOD`](kestrel_link::SWEEP_PERIOD).
     pub fn sweep(&mut self) {
         let env = self.core.env();
-        self.shard.router.forget(&|slot| !env.schedule().live(slot).contains(&env.now));
+        let is_over = |slot| !env.schedule().live(slot).contains(&env.now);
+        self.shard.routers().for_each(|it| it.forget(&is_over));
         self.shard.parked.sweep(env.now);
         self.shard.sets.sweep();
     }

@@ -147,6 +147,14 @@ impl Forwarder {
         }
     }
 
+    /// Notes what a `sibling` has sent, as if this one had.
+    pub(super) fn learn_from(&mut self, sibling: &Self) {
+        for (&set, theirs) in &sibling.sent {
+            let own = self.sent.entry(set).or_default();
+            own.iter_mut().zip(theirs).for_each(|(own, theirs)| own.add_all(theirs));
+        }
+    }
+
     pub(super) fn wake_at(&self) -> Time {
         self.go_on.into_iter().chain(self.gate.wake_at()).fold(Time::NEVER, Time::min)
     }

@@ -12,6 +12,7 @@ mod gate;
 pub mod layout;
 pub mod spares;
 
+use std::any::Any;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -81,6 +82,11 @@ impl Router for StripeRouter {
         let mut router = Self { forwarder: self.forwarder.sibling(), ..Self::default() };
         router.follow(view);
         Box::new(router)
+    }
+
+    fn learn_from(&mut self, sibling: &dyn Any) {
+        let sibling: &Self = sibling.downcast_ref().expect("siblings are of one kind");
+        self.forwarder.learn_from(&sibling.forwarder);
     }
 
     fn follow(&mut self, view: &View) {

@@ -59,9 +59,22 @@ impl Protocol {
         self.broadcast.split(&mut self.link, width, send_themselves)
     }
 
+    /// See [`Broadcast::merge`].
+    pub fn merge(&mut self, now: Time, shards: Vec<Remote>) {
+        self.advance_to(now);
+        self.broadcast.merge(&mut self.link, shards);
+        self.take_outputs();
+    }
+
     /// See [`Broadcast::split_in_place`].
     pub fn split_in_place(&mut self, how: Stepping) {
         self.broadcast.split_in_place(&mut self.link, how);
+    }
+
+    /// See [`Broadcast::merge_in_place`].
+    pub fn merge_in_place(&mut self) {
+        self.broadcast.merge_in_place(&mut self.link);
+        self.take_outputs();
     }
 
     /// See [`Broadcast::take_deliveries`].

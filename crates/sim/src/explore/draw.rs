@@ -65,6 +65,7 @@ pub fn draw_with_shards(seed: u64) -> Option<Scenario> {
     scenario.validators.shards = Some(one_of(rng, &[2, 4, 4, 16]));
     scenario.validators.shard_delay_ms = Some(one_of(rng, &[0.0, 0.5, 2.0, 5.0]));
     scenario.validators.shreds_astray = Some(one_of(rng, &[0.0, 0.0, 0.05, 1.0]));
+    scenario.validators.shard_swing_ms = one_of(rng, &[None, None, Some(30.0), Some(500.0)]);
     Some(scenario)
 }
 

@@ -90,6 +90,7 @@ fn shrink(mut smallest: Failure) -> Failure {
     attempt(&|scenario| scenario.network = Network::default());
     attempt(&|scenario| scenario.protocol.clear());
     attempt(&|scenario| scenario.validators.shreds_astray = None);
+    attempt(&|scenario| scenario.validators.shard_swing_ms = None);
     attempt(&|scenario| scenario.validators.shards = None);
     attempt(&|scenario| scenario.lanes.skew = 0.0);
     smallest

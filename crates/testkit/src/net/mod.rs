@@ -45,13 +45,16 @@ pub fn seed() -> u64 {
 
 /// Four shards, whose orders and reports take a millisecond.
 pub fn four_shards() -> Stepping {
-    Stepping { width: Width::new(4).unwrap(), delay: ms(1), astray: 0.0 }
+    Stepping { width: Width::new(4).unwrap(), delay: ms(1), astray: 0.0, swing: None }
 }
 
 /// `NET_SHARDS` shows what every test makes of those, with that delay in ms. Many tests leave no time for any.
+/// With `NET_SWING` too, each node goes to one shard and back after about so many ms.
 pub fn usual_shards() -> Option<Stepping> {
     let delay = ms(std::env::var("NET_SHARDS").ok()?.parse().expect("NET_SHARDS is a number"));
-    Some(Stepping { delay, ..four_shards() })
+    let swing =
+        std::env::var("NET_SWING").ok().map(|it| ms(it.parse().expect("NET_SWING is a number")));
+    Some(Stepping { delay, swing, ..four_shards() })
 }
 
 pub fn ms(millis: u64) -> Duration {

@@ -109,8 +109,9 @@ impl Node {
             data_dir = "data"
             api.listen = ["unix:api"]
         };
-        // A trial has its full rate from the first block on, so the node begins with the shards that a running one would have.
-        settings.insert("shards".into(), (stage.width.get() as i64).into());
+        if stage.is_width_fixed {
+            settings.insert("shards".into(), (stage.width.get() as i64).into());
+        }
         if slots * stage.load.slot_bytes() > KEPT_BYTES {
             // The scrub would take the freed blocks for damage, and fetch them again.
             settings.insert("scrub_bytes_per_second".into(), 0.into());

@@ -77,6 +77,8 @@ pub(super) struct Stage<'a> {
     pub load: Load,
     pub gro: bool,
     pub width: Width,
+    /// Whether the node has that many shards from the start, and not only under load.
+    pub is_width_fixed: bool,
     pub address: SocketAddr,
     pub file: ValidatorFile,
     pub cluster: Cluster,
@@ -108,14 +110,14 @@ impl<'a> Stage<'a> {
         }
         let cluster = Cluster::new(file.clone()).map_err(io::Error::other)?;
         let stripes = cluster.uses_stripes().then(|| Stripes::new(cast, &cluster, node));
-        let usual = || usual_width(&cluster, cluster.key(node), now(), cores);
-        let width = shards.unwrap_or_else(usual);
+        let width = shards.unwrap_or(usual_width(cores));
         Ok(Self {
             cast,
             node,
             load,
             gro,
             width,
+            is_width_fixed: shards.is_some(),
             address,
             file,
             cluster,

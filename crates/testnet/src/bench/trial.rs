@@ -169,7 +169,11 @@ impl Bench<'_> {
         let peers_lag_p99_ms = heard.lag.waits().p99;
         Ok(Trial {
             mb_s: stage.load.mb_per_second(),
-            shards: stage.width.get(),
+            shards: if used.threads_ms.contains_key("kestrel-shard") {
+                stage.width.get()
+            } else {
+                1
+            },
             block_bytes: stage.load.block_bytes,
             seconds: seconds(blocks),
             blocks,

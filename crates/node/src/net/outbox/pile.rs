@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kestrel_protocol::{Batching, Class, Train};
+use kestrel_protocol::{Batching, Class, SendRank, Train};
 use rustc_hash::FxHashMap;
 
 use super::Destination;
@@ -24,8 +24,16 @@ pub(crate) enum Datagrams {
 }
 
 impl Datagrams {
-    pub(super) fn rank(&self) -> usize {
-        if let Self::Train(train) = self { train.rank as usize } else { super::URGENT }
+    fn rank(&self) -> SendRank {
+        if let Self::Train(train) = self { train.rank } else { SendRank::Urgent }
+    }
+
+    /// Whether they may overtake others. Shreds may not, or the receiver would take the overtaken ones for repeats (W4).
+    pub(super) fn is_express(&self) -> bool {
+        match self {
+            Self::Train(train) => train.rank != SendRank::Bulk && train.class() == Class::MESSAGES,
+            Self::Raw(bytes) => Class::of_shreds_in(bytes).is_none(),
+        }
     }
 
     /// How many there are, the length of the first, and that of all.
@@ -59,14 +67,25 @@ pub(super) struct Batch {
     pub(super) datagram_len: usize,
     pub(super) bytes: usize,
     pub(super) batching: Batching,
-    /// The class whose port it leaves from.
-    pub(super) source: Class,
+    class: Class,
+    pub(super) rank: SendRank,
+    /// See [`Datagrams::is_express`].
+    pub(super) is_express: bool,
     /// The ends of its list in [`Pile::entries`].
     first: usize,
     last: usize,
 }
 
 impl Batch {
+    /// A number that is the same for all batches whose datagrams are numbered in one sequence.
+    pub(super) fn stream(&self) -> usize {
+        let peer = match self.to {
+            Destination::Member(member) => member.get(),
+            Destination::Address(ends) => ends.peer.port().into(),
+        };
+        peer + usize::from(self.class.get())
+    }
+
     pub(super) fn time_to_send(&self) -> Duration {
         TIME_PER_BATCH + TIME_PER_DATAGRAM * self.datagrams.max(self.bytes / 1500) as u32
     }
@@ -80,7 +99,7 @@ pub(super) struct Pile {
     pub(super) addresses: Arc<[SocketAddr]>,
     /// Each has the place of the next one of its batch.
     entries: Vec<(Datagrams, Option<usize>)>,
-    /// Keeps the next mark from being passed while the send threads have this pile.
+    /// Keeps the next mark from being passed while this pile waits.
     pub(super) _before_mark: Option<Arc<()>>,
 }
 
@@ -107,27 +126,27 @@ impl Pile {
 #[derive(Default)]
 pub(super) struct OpenPile {
     pub(super) pile: Pile,
-    /// The latest batch for each peer, length, kind, class and source. Only what a hook has held back comes in pieces.
-    latest: FxHashMap<(Destination, usize, Batching, [Class; 2]), usize>,
+    /// The latest batch for each peer and class. Only what a hook has held back comes in pieces.
+    latest: FxHashMap<(Destination, Class), usize>,
 }
 
 impl OpenPile {
     pub(super) fn push(&mut self, to: Destination, entry: Datagrams) {
         let Pile { batches, entries, .. } = &mut self.pile;
         let ((datagrams, datagram_len, bytes), place) = (entry.size(), entries.len());
-        let (batching, class, source) = match &entry {
-            Datagrams::Train(train) => (train.batching, train.class(), train.source()),
-            Datagrams::Raw(_) => (Batching::IfSound, Class::MESSAGES, Class::FIRST),
+        let (batching, class) = match &entry {
+            Datagrams::Train(train) => (train.batching, train.class()),
+            Datagrams::Raw(_) => (Batching::IfSound, Class::MESSAGES),
         };
+        let (rank, is_express) = (entry.rank(), entry.is_express());
         entries.push((entry, None));
-        let latest = self
-            .latest
-            .entry((to, datagram_len, batching, [class, source]))
-            .or_insert(batches.len());
+        let latest = self.latest.entry((to, class)).or_insert(batches.len());
         let has_room = |batch: &&mut Batch| {
             batch.datagrams + datagrams <= GsoBatch::MAX_DATAGRAMS
                 && batch.bytes + bytes <= Train::MAX_BYTES
                 && batch.bytes == batch.datagrams * datagram_len
+                && (batch.datagram_len, batch.batching, batch.rank)
+                    == (datagram_len, batching, rank)
                 && datagram_len > 0
         };
         if let Some(batch) = batches.get_mut(*latest).filter(has_room) {
@@ -142,7 +161,9 @@ impl OpenPile {
                 datagram_len,
                 bytes,
                 batching,
-                source,
+                class,
+                rank,
+                is_express,
                 first: place,
                 last: place,
             });

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use arrayvec::ArrayVec;
-use kestrel_protocol::{Body, Class, MAX_DATAGRAM_BYTES};
+use kestrel_protocol::{Body, MAX_DATAGRAM_BYTES};
 use kestrel_shred::Slot;
 
 use super::pile::{Batch, Datagrams, Pile};
@@ -119,8 +119,7 @@ impl Sender {
     fn send_some(&mut self, call: &impl Call, pile: &Pile, unsent: Unsent) -> usize {
         let (mut staged, mut skipped) = (ArrayVec::<_, BATCH>::new(), unsent.skipped);
         self.staging.clear();
-        let source = unsent.batches(pile).next().map_or(Class::FIRST, |it| it.source);
-        for batch in unsent.batches(pile).take_while(|it| it.source == source) {
+        for batch in unsent.batches(pile) {
             let skipped = std::mem::take(&mut skipped);
             let is_joined = self.socket.joins(batch.batching);
             let messages = if is_joined { 1 } else { batch.datagrams - skipped };
@@ -143,7 +142,7 @@ impl Sender {
         let messages = ArrayVec::<_, BATCH>::from_iter(messages);
         let (mut left, mut done) = (&messages[..], 0);
         while let Some(first) = left.first() {
-            let (batches, datagrams) = match call(self.socket.source_of(source), left) {
+            let (batches, datagrams) = match call(&self.socket, left) {
                 Ok(sent) => (sent, self.count(&left[..sent])),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => break,
                 Err(error) => match self.send_singly(call, first, &error) {

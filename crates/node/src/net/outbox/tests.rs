@@ -1,11 +1,11 @@
 //! What reaches peers on loopback, and what waits or is dropped.
 
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::thread;
 
-use bytes::Bytes;
 use kestrel_protocol::{
-    Body, Cluster, Identity, Link, MAX_DATAGRAM_BYTES, Message, Nonce, Time, Topic, Train,
-    Transmit, Uncached, Validator, ValidatorFile, VoteBody,
+    Body, Cluster, Identity, Link, MAX_DATAGRAM_BYTES, Message, Nonce, SendRank, Time, Topic,
+    Train, Transmit, Uncached, Validator, ValidatorFile, VoteBody, WIRE_VERSION,
 };
 use kestrel_shred::{ClusterId, SecretKey};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -13,11 +13,16 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use super::*;
 use crate::net::message::GsoBatch;
 use crate::net::socket::Inbox;
-
-const OWN_TIME: Duration = Duration::from_micros(500);
+use crate::waker::WakeFor;
 
 /// Waits for `count` datagrams, and sorts them.
 fn receive(socket: &Socket, count: usize) -> Vec<Vec<u8>> {
+    let mut received = receive_in_order(socket, count);
+    received.sort();
+    received
+}
+
+fn receive_in_order(socket: &Socket, count: usize) -> Vec<Vec<u8>> {
     let (mut inbox, mut received) = (Inbox::default(), Vec::new());
     while received.len() < count {
         // The limit is there only so that a lost datagram fails the test.
@@ -27,14 +32,22 @@ fn receive(socket: &Socket, count: usize) -> Vec<Vec<u8>> {
         socket.receive(&mut inbox);
         received.extend(inbox.datagrams().map(<[u8]>::to_vec));
     }
-    received.sort();
     received
 }
 
-impl Outbox {
-    fn push_for(&mut self, to: Destination, datagrams: Datagrams, is_bulk: bool) {
-        self.piles[if is_bulk { BULK } else { URGENT }].push(to, datagrams);
-    }
+fn own_time(_: &Outbox) -> Duration {
+    TIME_PER_THREAD
+}
+
+/// A datagram of the first class, as far as the outbox can tell.
+fn shred(len: usize) -> Datagrams {
+    Datagrams::Raw([vec![WIRE_VERSION], vec![0; len - 1]].concat().into())
+}
+
+fn outbox_for(peer: &Socket) -> (Outbox, ValidatorIndex) {
+    let mut outbox = Outbox::new(Arc::new(bind()));
+    outbox.addresses = [peer.address()].into();
+    (outbox, ValidatorIndex(0))
 }
 
 /// The one train in which a link sends these bodies to a peer.
@@ -59,46 +72,49 @@ fn bind() -> Socket {
 
 // Bug 48.
 #[test]
-fn few_bytes_wait_for_a_send_thread_that_never_runs_and_the_rest_are_sent() {
-    let (peer, mut outbox) = (bind(), Outbox::new(Arc::new(bind()), 1));
-    outbox.addresses = [peer.address()].into();
-    outbox.threads.running.0.push(thread::spawn(|| ()));
-    let (to, datagram) = (Destination::Member(ValidatorIndex(0)), Bytes::from(vec![0; 1400]));
+fn few_bytes_wait_for_shards_that_never_help_and_the_rest_are_sent() {
+    let peer = bind();
+    let (mut outbox, to) = outbox_for(&peer);
     for _ in 0..5 {
-        (0..4000).for_each(|_| outbox.push_for(to, Datagrams::Raw(datagram.clone()), false));
-        outbox.flush(OWN_TIME);
+        (0..4000).for_each(|_| outbox.push_for_member(to, shred(1400)));
+        outbox.flush(own_time);
     }
-    let waiting: usize = outbox.threads.backlog().chunks[URGENT].iter().map(|it| it.bytes).sum();
-    assert!(waiting <= 7_000_000, "{waiting} bytes wait");
+    let waiting = outbox.backlog.bytes();
+    assert!((1..=MAX_BACKLOG_BYTES).contains(&waiting), "{waiting} bytes wait");
     assert_eq!(outbox.stats().bytes_sent as usize + waiting, 20_000 * 1400);
 }
 
 // Bug 48.
 #[test]
 fn what_a_full_socket_does_not_take_is_bounded_in_bytes_and_bulk_is_dropped_first() {
-    let mut outbox = Outbox::new(Arc::new(bind()), 1);
-    outbox.threads.running.0.push(thread::spawn(|| ()));
-    let (peer, bytes) = (Destination::Member(ValidatorIndex(0)), Bytes::from(vec![0; 1000]));
+    let peer = bind();
+    let (mut outbox, to) = outbox_for(&peer);
+    let mut train = train_of([Body::Message(vec![1; 950].into())]);
     // A socket on loopback is never full, so this leaves out the attempt to send.
-    for rank in [[BULK; 1000], [URGENT; 1000]].concat() {
-        (0..100).for_each(|_| outbox.piles[rank].push(peer, Datagrams::Raw(bytes.clone())));
-        let pile = Arc::new(outbox.piles[rank].take());
-        let mut unsent = Unsent::all(&pile);
-        outbox.threads.hand_over(&outbox.sender, rank, &pile, &mut unsent);
-        outbox.sender.give_up(&pile, unsent);
-    }
-    let waiting = outbox.threads.backlog().chunks.each_ref().map(|chunks| chunks.len());
-    assert_eq!(waiting, [0, 84, 168], "tenths of an MB wait");
-    assert_eq!(outbox.sender.counters.dropped.load(Relaxed), (2000 - 252) * 100);
+    outbox.backlog.find_socket_full();
+    let waiting = [SendRank::Bulk, SendRank::Urgent].map(|rank| {
+        train.rank = rank;
+        for _ in 0..1000 {
+            (0..100).for_each(|_| {
+                outbox.ordinary.push(Destination::Member(to), Datagrams::Train(train.clone()))
+            });
+            let pile = outbox.ordinary.take();
+            let unsent = Unsent::all(&pile);
+            outbox.backlog.push(&outbox.sender, pile, unsent);
+        }
+        outbox.backlog.bytes()
+    });
+    assert_eq!(waiting.map(|it| it >> 20), [16, 24]);
+    assert_eq!(outbox.stats().send_drops as usize, 200_000 - waiting[1] / train.bytes());
+    outbox.backlog.give_up(&outbox.sender);
+    assert_eq!(outbox.stats().send_drops, 200_000);
 }
 
 #[test]
-fn a_vote_passes_the_shreds_that_wait_for_a_send_thread() {
-    let (peer, mut outbox) = (bind(), Outbox::new(Arc::new(bind()), 1));
-    outbox.addresses = [peer.address()].into();
-    outbox.threads.running.0.push(thread::spawn(|| ()));
-    let (to, shred) = (Destination::Member(ValidatorIndex(0)), Bytes::from(vec![0; 1400]));
-    (0..2000).for_each(|_| outbox.push_for(to, Datagrams::Raw(shred.clone()), false));
+fn a_vote_passes_the_shreds_that_wait() {
+    let peer = bind();
+    let (mut outbox, to) = outbox_for(&peer);
+    (0..2000).for_each(|_| outbox.push_for_member(to, shred(1400)));
     let vote = Message::Vote(
         Nonce(0),
         Default::default(),
@@ -109,8 +125,8 @@ fn a_vote_passes_the_shreds_that_wait_for_a_send_thread() {
         ),
     );
     let vote = train_of([vote.encode()]);
-    outbox.piles[vote.rank as usize].push(to, Datagrams::Train(vote.clone()));
-    outbox.flush(OWN_TIME);
+    outbox.push_for_member(to, Datagrams::Train(vote.clone()));
+    outbox.flush(own_time);
     assert_eq!(outbox.stats().bytes_sent, vote.bytes() as u64);
 }
 
@@ -122,63 +138,91 @@ fn a_train_with_a_shorter_last_datagram_arrives_as_it_was_packed_with_or_without
     expected.sort();
     for gso in [true, false] {
         let socket = Socket::bind(([127, 0, 0, 1], 0).into(), 4 << 20, gso).unwrap();
-        let (peer, mut outbox) = (bind(), Outbox::new(Arc::new(socket), 0));
+        let (peer, mut outbox) = (bind(), Outbox::new(Arc::new(socket)));
         let to = Destination::Address(Ends { peer: peer.address(), own: None });
-        (0..2).for_each(|_| outbox.push_for(to, Datagrams::Train(train.clone()), false));
-        outbox.flush(OWN_TIME);
+        (0..2).for_each(|_| outbox.push_for(to, Datagrams::Train(train.clone())));
+        outbox.flush(own_time);
         assert_eq!(receive(&peer, 8), expected);
         assert_eq!(outbox.stats().packets_sent, 8);
     }
 }
 
-/// Sends `each` datagrams to every one of `count` peers in one turn, and checks what they get.
-fn exchange(count: u8, each: u8, length: fn(u8) -> usize) -> NetworkStats {
-    let peers = Vec::from_iter((0..count).map(|_| bind()));
-    let mut outbox = Outbox::new(Arc::new(bind()), 2);
+#[test]
+fn datagrams_of_one_length_for_one_peer_share_a_gso_batch() {
+    let peers = [(); 3].map(|()| bind());
+    let mut outbox = Outbox::new(Arc::new(bind()));
     outbox.addresses = peers.iter().map(Socket::address).collect();
-    let datagram = |peer: u8, nth: u8| [peer, nth].repeat(length(nth) / 2);
-    for (nth, peer) in (0..each).flat_map(|nth| (0..count).map(move |peer| (nth, peer))) {
-        outbox.push_for(
-            Destination::Member(ValidatorIndex(peer.into())),
+    let datagram =
+        |peer: u8, nth: u8| [peer, nth].repeat(if nth == 7 { 50 } else { MAX_DATAGRAM_BYTES / 2 });
+    for (nth, peer) in (0..60).flat_map(|nth| (0..3).map(move |peer| (nth, peer))) {
+        outbox.push_for_member(
+            ValidatorIndex(peer.into()),
             Datagrams::Raw(datagram(peer, nth).into()),
-            peer % 2 == 1,
         );
     }
-    outbox.flush(OWN_TIME);
+    outbox.flush(own_time);
     for (peer, socket) in (0..).zip(&peers) {
-        let expected = Vec::from_iter((0..each).map(|nth| datagram(peer, nth)));
-        assert_eq!(receive(socket, each.into()), expected);
+        assert_eq!(receive(socket, 60), Vec::from_iter((0..60).map(|nth| datagram(peer, nth))));
     }
-    outbox.stats()
+    let stats = outbox.stats();
+    assert_eq!(
+        (stats.packets_sent, stats.packets_sent_with_gso),
+        (180, if stats.gso { 3 * 59 } else { 0 })
+    );
 }
 
+// Bug 2380.
 #[test]
-fn datagrams_of_one_length_for_one_peer_share_a_gso_batch_and_need_no_thread() {
-    let stats = exchange(3, 60, |nth| if nth == 7 { 100 } else { MAX_DATAGRAM_BYTES });
-    assert_eq!(stats.packets_sent_with_gso, if stats.gso { 3 * 59 } else { 0 });
-    assert_eq!((stats.packets_sent, stats.send_threads), (180, 0));
-}
-
-#[test]
-fn a_large_turn_is_shared_with_send_threads_and_every_datagram_arrives_once() {
-    let stats = exchange(40, 50, |nth| 2 + 2 * usize::from(nth));
-    assert!((1..=2).contains(&stats.send_threads));
+fn threads_that_help_are_woken_and_each_peer_gets_every_datagram_once_and_in_order() {
+    const EACH: u8 = 100;
+    let peers = Vec::from_iter((0..40).map(|_| bind()));
+    let mut outbox = Outbox::new(Arc::new(bind()));
+    outbox.addresses = peers.iter().map(Socket::address).collect();
+    let wakers = [(); 3].map(|()| Arc::new(Waker::new().unwrap()));
+    outbox.set_helpers(wakers.to_vec());
+    let (datagram, is_over) = (
+        |nth: u8| [WIRE_VERSION, 0].into_iter().chain(vec![nth; 1 + usize::from(nth % 3)]),
+        AtomicBool::new(false),
+    );
+    thread::scope(|scope| {
+        for waker in &wakers {
+            let (mut outbox, is_over) = (outbox.sibling(), &is_over);
+            scope.spawn(move || {
+                while !is_over.load(SeqCst) {
+                    let has_work = || is_over.load(SeqCst) || outbox.help_in().is_zero();
+                    waker.wait(WakeFor::UrgentMail, Duration::from_secs(3600), has_work);
+                    outbox.help();
+                }
+            });
+        }
+        // The short turns must not overtake the long ones.
+        for turn in [0..45, 45..46, 46..99, 99..EACH] {
+            for (nth, peer) in turn.flat_map(|nth| (0..40).map(move |peer| (nth, peer))) {
+                outbox
+                    .push_for_member(ValidatorIndex(peer), Datagrams::Raw(datagram(nth).collect()));
+            }
+            outbox.flush(own_time);
+        }
+        let received = Vec::from_iter(
+            peers.iter().map(|it| std::panic::catch_unwind(|| receive_in_order(it, EACH.into()))),
+        );
+        is_over.store(true, SeqCst);
+        wakers.iter().for_each(|it| it.wake());
+        let expected = Vec::from_iter((0..EACH).map(|nth| Vec::from_iter(datagram(nth))));
+        assert!(received.into_iter().all(|it| it.unwrap() == expected));
+    });
 }
 
 #[test]
 fn a_peer_that_cannot_be_reached_costs_the_others_nothing() {
-    let (peer, mut outbox) = (bind(), Outbox::new(Arc::new(bind()), 0));
+    let (peer, mut outbox) = (bind(), Outbox::new(Arc::new(bind())));
     let wrong_family = "[::1]:9".parse().unwrap();
     outbox.addresses = Arc::new([wrong_family, peer.address()]);
     for index in [0, 0, 1] {
-        outbox.push_for(
-            Destination::Member(ValidatorIndex(index)),
-            Datagrams::Raw("hello".into()),
-            false,
-        );
+        outbox.push_for(Destination::Member(ValidatorIndex(index)), Datagrams::Raw("hello".into()));
     }
     let gso = outbox.stats().gso;
-    outbox.flush(OWN_TIME);
+    outbox.flush(own_time);
     let stats = outbox.stats();
     assert_eq!((stats.packets_sent, stats.send_errors, stats.gso), (1, 2, gso));
 }
@@ -232,36 +276,31 @@ fn the_rest_of_a_refused_batch_waits_for_room_and_every_datagram_arrives_once() 
 
 // Bug 1620.
 #[test]
-fn what_waits_for_a_send_thread_at_a_stop_is_sent() {
-    for _ in 0..20 {
-        let (peer, mut outbox) = (bind(), Outbox::new(Arc::new(bind()), 1));
-        outbox.addresses = [peer.address()].into();
-        let (to, shred) = (Destination::Member(ValidatorIndex(0)), Bytes::from(vec![0; 1400]));
-        (0..1000).for_each(|n| outbox.push_for(to, Datagrams::Raw(shred.clone()), n < 500));
-        assert!(outbox.flush(Duration::ZERO));
-        let counters = outbox.sender.counters.clone();
-        drop(outbox);
-        assert_eq!(counters.packets.load(Relaxed), 1000);
-    }
+fn what_waits_at_a_stop_is_sent() {
+    let peer = bind();
+    let (mut outbox, to) = outbox_for(&peer);
+    (0..1000).for_each(|_| outbox.push_for_member(to, shred(1400)));
+    outbox.flush(|_| Duration::ZERO);
+    let (counters, last) = (outbox.sender.counters.clone(), outbox.sibling());
+    drop(outbox);
+    assert_eq!(counters.packets.load(Relaxed), 0);
+    drop(last);
+    assert_eq!(counters.packets.load(Relaxed), 1000);
 }
 
 // Bug 1624.
 #[test]
 fn a_mark_is_passed_once_the_datagrams_before_it_have_left() {
-    let (peer, mut outbox) = (bind(), Outbox::new(Arc::new(bind()), 1));
-    outbox.addresses = [peer.address()].into();
-    outbox.threads.running.0.push(thread::spawn(|| ()));
-    let (to, shred) = (Destination::Member(ValidatorIndex(0)), Bytes::from(vec![0; 1400]));
-    let marks = [(OWN_TIME, false), (Duration::ZERO, false), (Duration::ZERO, true)].map(
-        |(own_time, is_bulk)| {
-            outbox.push_for(to, Datagrams::Raw(shred.clone()), is_bulk);
-            let mark = outbox.mark();
-            assert!(!mark.is_passed());
-            outbox.flush(own_time);
-            mark
-        },
-    );
+    let peer = bind();
+    let (mut outbox, to) = outbox_for(&peer);
+    let marks = [TIME_PER_THREAD, Duration::ZERO, Duration::ZERO].map(|own_time| {
+        outbox.push_for_member(to, shred(1400));
+        let mark = outbox.mark();
+        assert!(!mark.is_passed());
+        outbox.flush(|_| own_time);
+        mark
+    });
     assert_eq!(marks.each_ref().map(SendMark::is_passed), [true, false, false]);
-    outbox.threads.backlog().chunks[URGENT].clear();
+    assert!(outbox.backlog.send_next(&mut outbox.sender));
     assert_eq!(marks.each_ref().map(SendMark::is_passed), [true, true, false]);
 }

@@ -96,8 +96,8 @@ pub fn run(folder: &Path, node: usize) -> Result<(), Failure> {
     let has_junk = script.faults.iter().any(|it| it.kind.is_dishonest());
     if has_junk && script.world.nodes[node].link_mbit > 0 {
         // Junk must use up its share of the link's capacity, so it may not be filtered out before
-        // the link hook sees it. The packet thread must then also read and send for itself.
-        config.flood_filter_threads = 0;
+        // the link hook sees it, as several shards would.
+        config.shards = config.shards.or(Some(kestrel_protocol::Width::ONE));
     }
     let api = Options { listen: vec![layout.api(node)], ..Options::default() };
     let (index, node) = (node, Node::start(config)?);

@@ -1,10 +1,10 @@
-//! Noticing a flood of junk, and keeping it away from the packet thread.
+//! Noticing a flood of junk, and keeping it away from the protocol.
 //!
-//! During a flood the reader threads forward only the packets whose MAC is a validator's. The protocol checks each MAC
+//! During a flood all shards read one socket, and forward only the packets whose MAC is a validator's. The protocol checks each MAC
 //! again, so no safety property depends on this filter.
 //!
 //! Anyone can send a greeting, and perhaps become a guest. So those datagrams are forwarded only while
-//! the packet thread keeps up, and they leave room for the feed and the answers that this node has asked for.
+//! their thread keeps up, and they leave room for the feed and the answers that this node has asked for.
 //! The same goes for what seems to be a recording, since its MACs are true.
 
 use std::sync::Arc;
@@ -14,8 +14,8 @@ use kestrel_protocol::{
     Age, Ages, Authenticator, Cluster, Counter, Datagram, Greeting, Link, Precedence, Time,
 };
 
-use super::QUEUED_DATAGRAMS;
 use super::repeats::Repeats;
+use super::trays::QUEUED_DATAGRAMS;
 use crate::net::socket::Inbox;
 
 /// This many junk datagrams in one `WINDOW` are a flood. That is 50,000 a second.
@@ -26,7 +26,8 @@ const WINDOW: Duration = Duration::from_millis(100);
 const LINGER: Duration = Duration::from_secs(5);
 
 /// What counts toward a flood. Honest followers send a small part of that.
-const JUNK: [Counter; 6] = [
+const JUNK: [Counter; 7] = [
+    Counter::RepeatedDatagrams,
     Counter::FollowerPackets,
     Counter::PacketUnauthenticated,
     Counter::PacketGuestRefused,
@@ -44,19 +45,20 @@ pub(super) struct Verdict {
 }
 
 impl Verdict {
-    pub(super) const PASS: Self = Self::of(Precedence::Member);
+    pub(super) const PASS: Self =
+        Self { queue_limit: QUEUED_DATAGRAMS, dropped_as: Counter::PacketQueueFull };
     const RECORDED: Self =
         Self { dropped_as: Counter::PacketReplayed, ..Self::of(Precedence::Stranger) };
     const UNDATED: Self = Self { queue_limit: QUEUED_DATAGRAMS / 4, ..Self::RECORDED };
 
-    /// A stranger's limit is about 2 ms of work. A member's datagram waits for room.
+    /// A stranger's limit is about 2 ms of work.
     const fn of(precedence: Precedence) -> Self {
         let queue_limit = match precedence {
             Precedence::Stranger => 512,
             Precedence::Validator => 768,
             Precedence::Listed => 1024,
             Precedence::Greeted => QUEUED_DATAGRAMS * 3 / 4,
-            Precedence::Member => usize::MAX,
+            Precedence::Member => return Self::PASS,
         };
         Self { queue_limit, dropped_as: Counter::PacketGuestRefused }
     }
@@ -75,6 +77,7 @@ pub(super) struct FloodWatch {
     /// When the current window began, and the total count of junk datagrams at that time.
     window: (Time, u64),
     lasts_until: Time,
+    pub(super) is_on: bool,
 }
 
 impl FloodWatch {
@@ -82,13 +85,13 @@ impl FloodWatch {
         now >= self.window.0 + WINDOW
     }
 
-    /// Ends a window, and returns whether there is a flood. The threads have `seen` so much junk in all.
-    pub(super) fn judge(&mut self, now: Time, protocol: &Link, seen: u64) -> bool {
+    /// Ends a window, and finds whether there is a flood. The threads have `seen` so much junk in all.
+    pub(super) fn judge(&mut self, now: Time, protocol: &Link, seen: u64) {
         let junk = JUNK.iter().map(|&outcome| protocol.counters()[outcome]).sum::<u64>() + seen;
         if junk - std::mem::replace(&mut self.window, (now, junk)).1 >= FLOOD_THRESHOLD {
             self.lasts_until = now + LINGER;
         }
-        now < self.lasts_until
+        self.is_on = now < self.lasts_until;
     }
 }
 
