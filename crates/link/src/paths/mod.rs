@@ -5,6 +5,7 @@
 //! | `sizes` | holds the results, for whoever sends |
 //! | `rounds`, `check` | test the paths in turn, at sizes up to the usual one |
 //! | `jumbo` | proves greater sizes on the paths that are busy |
+//! | `survey` | decides from a sample of those trials whether all paths take such a size |
 //! | `notices` | tells peers at once that this node takes less |
 //! | `report` | says all that to the operator |
 
@@ -14,6 +15,7 @@ mod notices;
 pub mod report;
 mod rounds;
 pub mod sizes;
+mod survey;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -74,6 +76,11 @@ impl Paths {
         }
         self.tell_all_if_changed(env, out, largest);
         self.jumbo.tick(env, out);
+        if let Some(size) = self.jumbo.surveyed.take()
+            && std::mem::replace(&mut out.sizes.surveyed, size) != size
+        {
+            peers(env, out).into_iter().for_each(|peer| self.notices.add(peer));
+        }
         self.jumbo.failed.drain(..).for_each(|peer| self.notices.add(peer));
         self.notices.tick(env, out);
     }
@@ -102,8 +109,9 @@ impl Paths {
         nonce: Nonce,
         probe: PathProbe,
     ) {
-        out.sizes.note_told(from, probe.largest);
-        let echo = probe.echo(out.sizes.largest_from(from));
+        out.sizes.note_told(from, out.lines.process_of(from), probe);
+        let echo =
+            PathProbe { surveyed: out.sizes.surveyed, ..probe.echo(out.sizes.largest_from(from)) };
         match (Message::PathEcho(nonce, echo), from.is_guest()) {
             _ if echo.datagram_len > out.sizes.limit() => {}
             (echo, true) => out.send_message(env, from, &echo),
@@ -124,7 +132,7 @@ impl Paths {
             return;
         }
         let before = out.sizes.largest_from(from);
-        out.sizes.note_told(from, echo.largest);
+        out.sizes.note_told(from, out.lines.process_of(from), echo);
         self.notices.note_echo(from, echo.id);
         self.jumbo.note_echo(env, out, from, echo.id);
         self.rounds.iter_mut().for_each(|rounds| rounds.note_echo(out, from, echo));
@@ -136,6 +144,7 @@ impl Paths {
     /// Lets old proofs lapse, and exchanges sizes with the new processes on small paths.
     pub fn sweep(&mut self, env: &Env, out: &mut Outputs) {
         self.jumbo.sweep(env, out);
+        out.sizes.forget_surveys(|peer| out.lines.process_of(peer));
         if self.rounds.is_none() {
             return;
         }
@@ -165,6 +174,7 @@ impl Paths {
 
 /// Sends a probe. The shortest may go to a silent address, and costs it no more of its allowance than its length (T4).
 fn send(env: &Env, out: &mut Outputs, peer: ValidatorIndex, probe: PathProbe) {
+    let probe = PathProbe { surveyed: out.sizes.surveyed, ..probe };
     let message = Message::PathProbe(out.nonce(env), probe);
     match probe.datagram_len > PathProbe::LEAST_BYTES {
         true => out.send_message(env, peer, &message),

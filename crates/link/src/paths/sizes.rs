@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use rustc_hash::FxHashMap;
 
 use crate::cluster::epoch::ValidatorIndex;
+use crate::wire::path_probe::PathProbe;
 
 /// Every path is taken to carry this, which is an MTU of 1,280 over IPv6.
 pub const LEAST_SIZE: usize = 1232;
@@ -38,6 +39,10 @@ struct Path {
     found: u16,
     /// Whether a jumbo size has lately failed on it.
     refuses_jumbo: bool,
+    /// Whether one has failed on it since the last that passed. A survey then says nothing of it.
+    is_exception: bool,
+    /// The size of the peer's survey, and the process that told it.
+    surveyed: (u16, u32),
     bytes_before_trial: u32,
 }
 
@@ -45,6 +50,8 @@ const USUAL_PATH: Path = Path {
     told: USUAL_SIZE as u16,
     found: USUAL_SIZE as u16,
     refuses_jumbo: false,
+    is_exception: false,
+    surveyed: (0, 0),
     bytes_before_trial: BYTES_BEFORE_TRIAL,
 };
 
@@ -54,6 +61,8 @@ pub struct Sizes {
     limit: usize,
     /// Whether most paths have been found to lose the usual size.
     pub(super) is_link_narrow: bool,
+    /// The jumbo size that has passed on a random sample of the paths, or 0.
+    pub(super) surveyed: u16,
     /// An ordinary network leaves this empty.
     unusual: FxHashMap<ValidatorIndex, Path>,
     /// The peers whose traffic has paid for a trial of a jumbo size.
@@ -65,7 +74,14 @@ pub struct Sizes {
 impl Default for Sizes {
     fn default() -> Self {
         let (unusual, due_for_trial, suspects) = Default::default();
-        Self { limit: USUAL_SIZE, is_link_narrow: false, unusual, due_for_trial, suspects }
+        Self {
+            limit: USUAL_SIZE,
+            is_link_narrow: false,
+            surveyed: 0,
+            unusual,
+            due_for_trial,
+            suspects,
+        }
     }
 }
 
@@ -74,15 +90,23 @@ impl Sizes {
     #[inline]
     pub fn of(&self, peer: ValidatorIndex) -> usize {
         let path = self.path(peer);
-        self.largest().min(path.told.min(path.found).into())
+        self.largest().min(path.told.min(path.found.max(self.presumed(path))).into())
+    }
+
+    /// The size that the surveys at both ends of a path give it, or 0.
+    #[inline]
+    fn presumed(&self, path: &Path) -> u16 {
+        let is_ordinary = !path.is_exception && path.found >= USUAL_PATH.found;
+        if is_ordinary { self.surveyed.min(path.surveyed.0) } else { 0 }
     }
 
     /// Notes that `peer` has been sent `bytes` in shreds that could have shared datagrams. Only such traffic has a jumbo size tried (W8).
     #[inline]
     pub fn note_packable(&mut self, peer: ValidatorIndex, bytes: usize) {
-        if self.largest() > USUAL_SIZE && !peer.is_guest() {
+        if !peer.is_guest() && self.awaits_traffic(peer) {
             let left = &mut self.unusual.entry(peer).or_insert(USUAL_PATH).bytes_before_trial;
-            if std::mem::replace(left, left.saturating_sub(bytes as u32)) > 0 && *left == 0 {
+            *left = left.saturating_sub(bytes as u32);
+            if *left == 0 {
                 self.due_for_trial.insert(peer);
             }
         }
@@ -90,7 +114,8 @@ impl Sizes {
 
     /// Whether [`Self::note_packable`] has any use for traffic to `peer`.
     pub(crate) fn awaits_traffic(&self, peer: ValidatorIndex) -> bool {
-        self.largest() > USUAL_SIZE && self.path(peer).bytes_before_trial > 0
+        let is_open = |path: &Path| path.bytes_before_trial > 0 && self.presumed(path) == 0;
+        self.largest() > USUAL_SIZE && is_open(self.path(peer))
     }
 
     /// Has the size of a path tested soon, since most datagrams to `peer` are lost (W9).
@@ -134,10 +159,12 @@ impl Sizes {
         paths.map(|(&peer, _)| peer).collect()
     }
 
-    /// Takes what `peer` has told in a probe or an echo.
-    pub(super) fn note_told(&mut self, peer: ValidatorIndex, largest: u16) {
+    /// Takes what a `process` of `peer` has told in a probe or an echo.
+    pub(super) fn note_told(&mut self, peer: ValidatorIndex, process: u32, probe: PathProbe) {
+        let is_surveyed = !peer.is_guest() && usize::from(probe.surveyed) >= LEAST_JUMBO_SIZE;
         self.change(peer, |path| {
-            path.told = useful_size(largest.into());
+            path.told = useful_size(probe.largest.into());
+            path.surveyed = if is_surveyed { (probe.surveyed, process) } else { (0, 0) };
             if path.found > path.told {
                 // A jumbo size that has been out of use must be proved anew.
                 path.found = path.found.min(USUAL_PATH.found);
@@ -147,7 +174,19 @@ impl Sizes {
 
     /// Notes that a path carries `size`, which is the least or a jumbo size, and no more.
     pub(super) fn note_found(&mut self, peer: ValidatorIndex, size: usize) {
-        self.change(peer, |path| path.found = size as u16);
+        self.change(peer, |path| {
+            path.found = size as u16;
+            path.is_exception &= size < USUAL_SIZE;
+        });
+    }
+
+    /// Forgets the surveys of processes that have ended, since the next may stand behind another link.
+    pub(super) fn forget_surveys(&mut self, process_of: impl Fn(ValidatorIndex) -> u32) {
+        for (&peer, path) in self.unusual.iter_mut().filter(|(_, path)| path.surveyed.0 > 0) {
+            let process = process_of(peer);
+            let is_same = [0, process].contains(&path.surveyed.1);
+            path.surveyed = if is_same { (path.surveyed.0, process) } else { (0, 0) };
+        }
     }
 
     /// Notes that a path carries as much of the usual size as its ends take.
@@ -158,6 +197,7 @@ impl Sizes {
     pub(super) fn end_jumbo(&mut self, peer: ValidatorIndex, has_failed: bool) {
         self.change(peer, |path| {
             (path.found, path.refuses_jumbo) = (path.found.min(USUAL_PATH.found), has_failed);
+            path.is_exception |= has_failed;
         });
     }
 

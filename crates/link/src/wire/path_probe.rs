@@ -25,6 +25,8 @@ pub struct PathProbe {
     pub(crate) way: ProbeWay,
     /// The most bytes that the sender takes in a datagram from the receiver (W7).
     pub(crate) largest: u16,
+    /// The jumbo size that has passed on a random sample of the sender's paths, or 0 (W8).
+    pub(crate) surveyed: u16,
     /// The length of the whole datagram.
     pub(crate) datagram_len: usize,
 }
@@ -33,7 +35,7 @@ impl PathProbe {
     /// Where its way is in an encoded message: after the type, the nonce and the id.
     pub(crate) const WAY_AT: usize = 1 + 8 + 8;
     /// The length of a datagram without padding.
-    pub const LEAST_BYTES: usize = ENVELOPE_BYTES + Self::WAY_AT + 1 + 2;
+    pub const LEAST_BYTES: usize = ENVELOPE_BYTES + Self::WAY_AT + 1 + 2 + 2;
 
     /// A probe whose datagram is as near to `datagram_len` as the format allows.
     pub fn new(id: u64, way: ProbeWay, largest: u16, datagram_len: usize) -> Self {
@@ -41,6 +43,7 @@ impl PathProbe {
             id,
             way,
             largest,
+            surveyed: 0,
             datagram_len: datagram_len.clamp(Self::LEAST_BYTES, GREATEST_SIZE),
         }
     }
@@ -55,13 +58,21 @@ impl PathProbe {
         out.put_u64_le(self.id);
         out.put_u8(self.way as u8);
         out.put_u16_le(self.largest);
+        out.put_u16_le(self.surveyed);
         out.put_bytes(0, self.datagram_len - Self::LEAST_BYTES);
     }
 
     pub(crate) fn read(mut rest: &[u8]) -> Option<Self> {
         let (id, way) =
             (rest.try_get_u64_le().ok()?, ProbeWay::from_repr(rest.try_get_u8().ok()?)?);
-        let (largest, datagram_len) = (rest.try_get_u16_le().ok()?, Self::LEAST_BYTES + rest.len());
-        rest.iter().all(|&byte| byte == 0).then_some(Self { id, way, largest, datagram_len })
+        let (largest, surveyed) = (rest.try_get_u16_le().ok()?, rest.try_get_u16_le().ok()?);
+        let datagram_len = Self::LEAST_BYTES + rest.len();
+        rest.iter().all(|&byte| byte == 0).then_some(Self {
+            id,
+            way,
+            largest,
+            surveyed,
+            datagram_len,
+        })
     }
 }

@@ -187,3 +187,41 @@ fn a_follower_behind_a_tunnel_is_fed_datagrams_that_fit() {
     };
     assert!(!net.recorded().iter().any(asks) && net.nodes[node].count(Counter::PacketHalf) > 0);
 }
+
+/// How many paths have a jumbo size, among those for which `counts` holds.
+fn jumbo_paths(net: &Net, counts: impl Fn(usize, usize) -> bool) -> usize {
+    let nodes = 0..net.nodes.len();
+    let paths = nodes.clone().flat_map(|from| nodes.clone().map(move |to| (from, to)));
+    paths.filter(|&(from, to)| counts(from, to) && size(net, from, to) > USUAL_SIZE).count()
+}
+
+fn large_jumbo_net(hop_mtu: fn(usize, usize) -> usize) -> Net {
+    let mut net = watching(Net::new(ValidatorFile { slot_ms: 1000, ..file(vec![1; 80]) }));
+    (0..80).for_each(|node| net.set_mtu(node, 9000));
+    (net.hop_mtu, net.loss) = (hop_mtu, 0.15);
+    net.run(15_000);
+    net
+}
+
+#[test]
+fn among_many_members_paths_are_jumbo_before_they_carry_anything_until_a_hop_narrows() {
+    let mut net = large_jumbo_net(|_, _| WIDE);
+    assert!(jumbo_paths(&net, |_, _| true) > 80 * 79 * 9 / 10);
+    net.hop_mtu = |_, to| if to == 3 { 1500 } else { WIDE };
+    net.run(25_000);
+    assert_eq!(jumbo_paths(&net, |_, to| to == 3), 0);
+    assert!(jumbo_paths(&net, |_, _| true) > 79 * 78 * 9 / 10);
+    assert_eq!(late_blocks(&mut net, 2), 0);
+}
+
+#[test]
+fn sites_that_are_jumbo_only_within_presume_nothing_between_them_and_probe_little() {
+    let mut net = large_jumbo_net(|from, to| if from / 20 == to / 20 { WIDE } else { 1500 });
+    net.record();
+    net.run(60_000);
+    assert_eq!(jumbo_paths(&net, |from, to| from / 20 != to / 20), 0);
+    let checks = net.recorded().into_iter().filter(|it| is_of_a_check(&it.body));
+    let jumbo = checks.map(|it| it.body.wire_len()).filter(|&len| len > USUAL_SIZE);
+    let bytes_per_second = jumbo.sum::<usize>() / 80 / 60;
+    assert!(bytes_per_second < 3000, "{bytes_per_second}");
+}
