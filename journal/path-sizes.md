@@ -50,8 +50,26 @@ The audit runs real nodes at 1,280, 1,460, 1,500, 9,000 and a mix, and narrows a
 
 The last figure is mostly the first trials, which cost 27 kB a path once: 4 MB beside a run of 8 MB. In a steady stream they are under a fiftieth.
 
+## A survey in place of 2,000 trials
+
+On [real machines](where-the-time-goes.md) with an MTU of 9,000, the mean datagram had 1,600 to 2,400 bytes, and trials were 350 packets a second. Among 2,000 it can only be worse: a path of a relay tree
+carries about 16 kB a second, so it would pay for a trial every two minutes, and a proof lasts one.
+
+| option | why not |
+| --- | --- |
+| Try all paths at the start, and keep the proofs. | That is 54 MB a node, and nothing would notice a hop that narrows. |
+| Presume from the paths that traffic has proved. | A relay's traffic stays in its zone. In a cloud those paths are jumbo, and the others are not. |
+| Presume from one end's random sample. | It would miss the one member in a hundred that is behind a narrow hop, which then gets nothing. |
+| **Presume if both ends' random samples have passed.** | Chosen. That one member fails its own sample. |
+
+What it can miss is a narrow link between two small groups that both reach everyone else: if each is a tenth of the members, about one such pair in 70 presumes wrongly, until a receipt or a check shows it.
+A pass on a drawn path first counted as that path's own proof too. A quarter of the paths to a node then stayed jumbo for a minute after its hop had narrowed, so it no longer does.
+
+Among 400 simulated nodes with 4 MB blocks, over their first 10 s, a node sent 2,673 datagrams for each block before and 2,368 after. That run is mostly the start, in which both kinds of trial run.
+The size of a datagram is now set by [the runs](runs.md), which shrink as a streamed block's end nears.
+
 ## What is left
 
 - A hop of 1,420 that is not the node's own interface gives 1,232, and one of 8,500 gives 1,452. Nothing between is searched for.
 - A follower's feed is never jumbo, since an upstream may not probe a guest.
-- The first trials of a node with 2,000 jumbo peers send 54 MB, 32 paths at a time, and do not give way to blocks.
+- Trials do not give way to blocks.

@@ -116,9 +116,10 @@ impl Report {
         kinds.sort_by(|(_, a), (_, b)| b.mean.total_cmp(&a.mean));
         let kinds = kinds.iter().map(|(kind, it)| format!("{kind} {:.0} ({:.0})", it.mean, it.max));
         let kinds = Vec::from_iter(kinds.map(Some));
-        let control = [Some(format!(
-            "{mean:.0} packets a second from a live node, {max:.0} from the busiest"
-        ))];
+        // On an external network nothing looks into the packets.
+        let control = [(*max > 0.0).then(|| {
+            format!("{mean:.0} packets a second from a live node, {max:.0} from the busiest")
+        })];
         let packets = [self
             .costs
             .packets_per_block
