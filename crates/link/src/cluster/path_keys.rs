@@ -5,7 +5,6 @@ use crate::wire::datagram::{Datagram, Enveloped, Frame, Head};
 use crate::wire::greeting::{Greeting, GreetingStep};
 use crate::wire::moves::address_bytes;
 use crate::wire::packet::{Body, GREETING, KeyPrefix, PairKey, WIRE_VERSION};
-use arrayvec::ArrayVec;
 use kestrel_shred::{PublicKey, Secret};
 use siphasher::sip::SipHasher24;
 use std::hash::Hasher;
@@ -15,11 +14,12 @@ use std::net::SocketAddr;
 #[inline]
 pub(super) fn shred_tag(key: &PairKey, sender: KeyPrefix, body: &Body) -> Option<u64> {
     let (digest, [kind, edition], frame) = body.covered()?;
-    let mut bytes = ArrayVec::<u8, 96>::new();
-    for part in [&sender.0.to_le_bytes()[..], digest, &[kind, edition, WIRE_VERSION, frame]] {
-        bytes.try_extend_from_slice(part).expect("a digest is short");
-    }
-    Some(SipHasher24::new_with_key(key.expose()).hash(&bytes))
+    let ((words, rest), mut mac) = (digest.as_chunks(), SipHasher24::new_with_key(key.expose()));
+    mac.write_u64(sender.0.to_le());
+    words.iter().for_each(|&word| mac.write_u64(u64::from_ne_bytes(word)));
+    rest.iter().for_each(|&byte| mac.write_u8(byte));
+    mac.write_u32(u32::from_ne_bytes([kind, edition, WIRE_VERSION, frame]));
+    Some(mac.finish())
 }
 
 /// Seals datagrams for one peer.

@@ -9,7 +9,7 @@ use crate::cluster::path_keys::Sealer;
 use crate::envelope::halves;
 use crate::envelope::layout::{Laid, Load, Piece};
 use crate::wire::class::Class;
-use crate::wire::datagram::{Datagram, Frame, Head};
+use crate::wire::datagram::{Cover, Datagram, Frame, HEAD_BYTES, Head};
 use crate::wire::message::Batching;
 use crate::wire::packet::Body;
 
@@ -98,12 +98,15 @@ impl Train {
     pub fn write_to(&self, out: &mut Vec<u8>) {
         for laid in self.laid() {
             let (sealer, head) = self.head(laid);
-            head.seal_into(&sealer.key, out, |out| {
-                for piece in self.load.pieces_of(laid) {
-                    let (tag, body) = self.frame(sealer, piece);
-                    body.write_frame(tag, out);
-                }
-            });
+            let (mut cover, start) = (Cover::new(&sealer.key, &head), out.len());
+            out.extend_from_slice(&[0; HEAD_BYTES]);
+            for piece in self.load.pieces_of(laid) {
+                let (tag, body) = self.frame(sealer, piece);
+                body.write_frame(tag, out);
+                cover.add_body(tag, &body);
+            }
+            let head = Head { tag: cover.finish(), ..head };
+            out[start..][..HEAD_BYTES].copy_from_slice(&head.to_bytes());
         }
     }
 

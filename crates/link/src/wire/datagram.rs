@@ -5,7 +5,6 @@
 
 use std::hash::Hasher;
 
-use arrayvec::ArrayVec;
 use bytes::{Buf, BufMut};
 use kestrel_shred::Shred;
 use siphasher::sip::SipHasher24;
@@ -19,8 +18,7 @@ use crate::wire::packet::{
 };
 
 /// The length of a datagram's head.
-pub const HEAD_BYTES: usize = TAGGED_HEAD_BYTES + TAG_BYTES;
-const TAGGED_HEAD_BYTES: usize = 28;
+pub const HEAD_BYTES: usize = 28 + TAG_BYTES;
 pub(crate) const TAG_BYTES: usize = 8;
 
 /// What stands before each frame's type.
@@ -53,15 +51,22 @@ impl Head {
         (now.0 / 1000) as u32
     }
 
+    /// Its first 24 bytes.
     #[inline]
-    fn to_bytes(self) -> [u8; HEAD_BYTES] {
+    fn words(&self) -> [u64; 3] {
+        let (sender, to) = (self.sender.0, u64::from(self.to));
+        [
+            u64::from(WIRE_VERSION) | u64::from(self.class.get()) << 8 | sender << 16,
+            sender >> 48 | u64::from(self.from) << 16 | to << 48,
+            to >> 16 | self.number << 16,
+        ]
+    }
+
+    #[inline]
+    pub(crate) fn to_bytes(self) -> [u8; HEAD_BYTES] {
         let mut bytes = [0; HEAD_BYTES];
         let mut out = bytes.as_mut_slice();
-        out.put_slice(&[WIRE_VERSION, self.class.get()]);
-        out.put_u64_le(self.sender.0);
-        out.put_u32_le(self.from);
-        out.put_u32_le(self.to);
-        out.put_uint_le(self.number, 6);
+        out.put_slice(self.words().map(u64::to_le_bytes).as_flattened());
         out.put_u32_le(self.time);
         out.put_u64_le(self.tag);
         bytes
@@ -81,66 +86,61 @@ impl Head {
         })
     }
 
-    /// Appends a datagram with this head, the frames that `write_frames` appends, and the tag that fits them.
-    pub(crate) fn seal_into(
-        self,
-        key: &PairKey,
-        out: &mut Vec<u8>,
-        write_frames: impl FnOnce(&mut Vec<u8>),
-    ) {
-        let start = out.len();
-        out.extend_from_slice(&[0; HEAD_BYTES]);
-        write_frames(out);
-        self.seal_over(key, &mut out[start..]);
-    }
-
     /// Writes it over the head of a well-formed `datagram`, with the tag that fits.
-    #[inline]
     pub(crate) fn seal_over(self, key: &PairKey, datagram: &mut [u8]) {
-        datagram[..HEAD_BYTES].copy_from_slice(&self.to_bytes());
         let tag = RawDatagram { head: self, bytes: datagram }.tag_under(key);
-        datagram[TAGGED_HEAD_BYTES..HEAD_BYTES].copy_from_slice(&tag.to_le_bytes());
+        datagram[..HEAD_BYTES].copy_from_slice(&Self { tag, ..self }.to_bytes());
     }
 }
 
-/// The head's tag, in the making. The hasher is slow to take short pieces, so those are gathered first.
-struct Cover {
-    hasher: SipHasher24,
-    gathered: ArrayVec<u8, 128>,
-}
+/// The head's tag, in the making. The hasher takes words several times faster than short slices.
+pub(crate) struct Cover(SipHasher24);
 
 impl Cover {
-    #[inline]
-    fn new(key: &PairKey, head: &[u8]) -> Self {
-        let (hasher, gathered) = (SipHasher24::new_with_key(key.expose()), ArrayVec::new());
-        let mut cover = Self { hasher, gathered };
-        cover.write(&head[..TAGGED_HEAD_BYTES]);
-        cover
+    #[inline(always)]
+    pub(crate) fn new(key: &PairKey, head: &Head) -> Self {
+        let mut hasher = SipHasher24::new_with_key(key.expose());
+        head.words().into_iter().for_each(|word| hasher.write_u64(word.to_le()));
+        hasher.write_u32(head.time.to_le());
+        Self(hasher)
     }
 
-    #[inline]
-    fn write(&mut self, bytes: &[u8]) {
-        if self.gathered.try_extend_from_slice(bytes).is_err() {
-            self.hasher.write(&self.gathered.take());
-            self.hasher.write(bytes);
+    /// Takes a frame from its type on.
+    #[inline(always)]
+    fn add(&mut self, frame: &[u8]) {
+        match frame.first_chunk::<{ 1 + TAG_BYTES }>() {
+            Some(&[kind @ FIRST_TAGGED_TYPE..=u8::MAX, ref tag @ ..]) => {
+                self.add_tagged(frame.len(), kind, u64::from_le_bytes(*tag))
+            }
+            _ => {
+                self.0.write_u16((frame.len() as u16).to_le());
+                self.0.write(frame);
+            }
         }
     }
 
-    /// Takes a frame of `len` bytes that `begins` so.
-    #[inline]
-    fn add(&mut self, len: usize, begins: &[u8]) {
-        self.write(&(len as u16).to_le_bytes());
-        match begins.first_chunk::<{ 1 + TAG_BYTES }>() {
-            Some(covered) if covered[0] >= FIRST_TAGGED_TYPE => self.write(covered),
-            _ => self.write(begins),
+    #[inline(always)]
+    fn add_tagged(&mut self, len: usize, kind: u8, tag: u64) {
+        self.0.write_u16((len as u16).to_le());
+        self.0.write_u8(kind);
+        self.0.write_u64(tag.to_le());
+    }
+
+    /// Takes the frame of `body`, which has this `tag` if it is a shred.
+    #[inline(always)]
+    pub(crate) fn add_body(&mut self, tag: u64, body: &Body) {
+        match body {
+            Body::Message(bytes) => self.add(bytes),
+            shred => {
+                self.add_tagged(shred.frame_len() - LENGTH_BYTES, shred.frame_start(0)[0], tag)
+            }
         }
     }
 
-    #[inline]
-    fn finish(mut self) -> u64 {
-        self.write(&[WIRE_VERSION, Class::MESSAGES.get()]);
-        self.hasher.write(&self.gathered);
-        self.hasher.finish()
+    #[inline(always)]
+    pub(crate) fn finish(mut self) -> u64 {
+        self.0.write_u16(u16::from_ne_bytes([WIRE_VERSION, Class::MESSAGES.get()]));
+        self.0.finish()
     }
 }
 
@@ -212,8 +212,10 @@ impl Enveloped for RawDatagram<'_> {
 
     #[inline]
     fn tag_under(&self, key: &PairKey) -> u64 {
-        let mut cover = Cover::new(key, self.bytes);
-        self.frames().for_each(|frame| cover.add(frame.len(), frame));
+        let mut cover = Cover::new(key, &self.head);
+        for frame in self.frames() {
+            cover.add(frame);
+        }
         cover.finish()
     }
 }
@@ -303,14 +305,8 @@ impl Enveloped for Datagram {
     }
 
     fn tag_under(&self, key: &PairKey) -> u64 {
-        let mut cover = Cover::new(key, &self.head.to_bytes());
-        for Frame { tag, body } in &self.frames {
-            let len = body.frame_len() - LENGTH_BYTES;
-            match body {
-                Body::Message(bytes) => cover.add(len, bytes),
-                shred => cover.add(len, &shred.frame_start(*tag)),
-            }
-        }
+        let mut cover = Cover::new(key, &self.head);
+        self.frames.iter().for_each(|Frame { tag, body }| cover.add_body(*tag, body));
         cover.finish()
     }
 }
