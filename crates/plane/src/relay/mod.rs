@@ -188,6 +188,8 @@ pub(crate) struct TreeRouter {
     maps: Waves,
     compute: Arc<dyn TreeCompute>,
     slots: BTreeMap<Slot, SlotRelay>,
+    /// Those of them that may have anything queued. Short slots are live in their hundreds.
+    busy: BTreeSet<Slot>,
     budgets: Shared<Budgets>,
     /// This shard's part of [`SHREDS_BETWEEN_COMPARISONS`].
     between_comparisons: usize,
@@ -201,6 +203,7 @@ impl TreeRouter {
             maps: Waves::new(view.maps.clone()),
             compute: view.maps.compute.clone(),
             slots: BTreeMap::new(),
+            busy: BTreeSet::new(),
             budgets: Shared::default(),
             between_comparisons: SHREDS_BETWEEN_COMPARISONS,
             pause: Pause::default(),
@@ -210,9 +213,10 @@ impl TreeRouter {
 
     /// Has what was just queued leave at the end of the pause, and keeps the queues within their bound.
     /// The slot with the most shreds waiting gives way, so that a leader crowds out only its own.
-    fn note_queued(&mut self, env: &Env, out: &mut dyn Port) {
+    fn note_queued(&mut self, env: &Env, out: &mut dyn Port, slot: Slot) {
         self.wake_at = self.wake_at.min(self.pause.end(env.now));
-        while self.slots.values().map(SlotRelay::waiting).sum::<usize>() > MAX_WAITING {
+        self.busy.insert(slot);
+        while self.busy.iter().map(|it| self.slots[it].waiting()).sum::<usize>() > MAX_WAITING {
             let fullest = self.slots.values_mut().max_by_key(|state| state.waiting());
             let waves = &mut fullest.expect("shreds are waiting").waves;
             let latest = waves.values_mut().rfind(|wave| wave.queue.waiting() > 0);
@@ -281,7 +285,7 @@ impl Router for TreeRouter {
         let (state, mut notice) = (self.slots.entry(slot).or_default(), None);
         if tree.has_duty(me) && !state.has_relayed(id, header.number, index) && is_from_parent() {
             let passed_on = state.pass_on(env, out, (id, trees), me, shred);
-            self.note_queued(env, out);
+            self.note_queued(env, out, slot);
             if id == RelayMapId::FIRST_WAVE && passed_on.is_multiple_of(self.between_comparisons) {
                 notice = Some(Notice::ShowMap(slot));
             }
@@ -332,7 +336,7 @@ impl Router for TreeRouter {
         let is_time_to_compare =
             wave.rebuilt / self.between_comparisons > before / self.between_comparisons;
         if wave.rebuilt > before {
-            self.note_queued(env, out);
+            self.note_queued(env, out, slot);
         }
         (id == RelayMapId::FIRST_WAVE && is_time_to_compare).then_some(Notice::ShowMap(slot))
     }
@@ -359,12 +363,17 @@ impl Router for TreeRouter {
     fn send(&mut self, env: &Env, out: &mut dyn Port) {
         self.wake_at = Time::NEVER;
         let Some(me) = env.me else { return };
-        let waves = self.slots.iter_mut().flat_map(|(&slot, state)| {
-            state.waves.iter_mut().map(move |(&id, wave)| (id, slot, &mut wave.queue))
+        let mut waiting = Vec::new();
+        self.busy.retain(|&slot| {
+            let waves = self.slots[&slot].waves.iter().filter(|(_, wave)| !wave.queue.is_empty());
+            let before = waiting.len();
+            waiting.extend(waves.map(|(&id, _)| (id.is_later_wave(), slot, id)));
+            waiting.len() > before
         });
-        let mut waiting = Vec::from_iter(waves.filter(|(_, _, queue)| !queue.is_empty()));
-        waiting.sort_by_key(|&(id, slot, _)| (id.is_later_wave(), slot, id));
-        for (id, slot, queue) in waiting {
+        waiting.sort_unstable();
+        for (_, slot, id) in waiting {
+            let wave = self.slots.get_mut(&slot).and_then(|it| it.waves.get_mut(&id));
+            let queue = &mut wave.expect("it was just found").queue;
             if self.maps.is_contested(slot, id) {
                 *queue = RelayQueue::default();
             } else if let Some(trees) = self.maps.trees(env, slot, id) {
@@ -387,6 +396,7 @@ impl Router for TreeRouter {
     fn forget(&mut self, doomed: &dyn Fn(Slot) -> bool) {
         self.maps.forget(doomed);
         self.slots.retain(|&slot, _| !doomed(slot));
+        self.busy.retain(|&slot| !doomed(slot));
         self.budgets
             .lock()
             .inflows
