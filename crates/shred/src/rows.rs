@@ -7,8 +7,7 @@ use std::collections::VecDeque;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use crate::coding::PAYLOAD_BYTES;
-
-const CACHE_LINE: usize = 64;
+use crate::prefetch::CACHE_LINE;
 
 /// Allocators reuse shorter buffers well.
 const LEAST_KEPT_BYTES: usize = 64 << 10;

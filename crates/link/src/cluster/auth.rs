@@ -214,6 +214,13 @@ impl Authenticator {
         self.find(cluster, now, (packet.sender, packet.tag), fits)
     }
 
+    /// Begins to fetch what opening a packet of `member` takes.
+    #[inline]
+    pub(crate) fn prefetch(&self, cluster: &Cluster, member: ValidatorIndex) {
+        self.keys.get(member.get()).into_iter().for_each(kestrel_shred::prefetch);
+        std::hint::black_box(cluster.directory.left_at(member));
+    }
+
     /// The peer that goes by `sender`, and whose key `fits` a `tag`.
     #[inline]
     fn find(

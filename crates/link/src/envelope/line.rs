@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use kestrel_shred::prefetch;
+
 use crate::envelope::window::Window;
 use crate::time::{Time, ms};
 use crate::wire::class::{Class, Width};
@@ -67,10 +69,7 @@ struct Stream {
     window: Window,
 }
 
-/// Among 2,000 peers a line is seldom in the cache. So all that a datagram of shreds needs is in its first 128 bytes,
-/// which a processor fetches together.
 #[derive(Default)]
-#[repr(C, align(128))]
 pub(super) struct Line {
     /// The short id of the first process that was heard, until another answers a challenge. It is 0 if there is none.
     pub(super) process: u32,
@@ -114,6 +113,12 @@ impl Line {
                 &mut self.other_classes[len - 1]
             }
         }
+    }
+
+    #[inline]
+    pub(super) fn prefetch(&self, class: Class) {
+        let other = usize::from(class.get()).checked_sub(1);
+        other.and_then(|it| self.other_classes.get(it)).into_iter().for_each(prefetch);
     }
 
     fn streams(&mut self) -> impl Iterator<Item = &mut Stream> {

@@ -1,28 +1,40 @@
 //! The table of every peer's [`Line`], which all threads of one process share.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+
+use kestrel_shred::prefetch;
 
 use crate::cluster::epoch::ValidatorIndex;
 use crate::cluster::features::Features;
 use crate::envelope::line::{Counts, Line};
 use crate::envelope::window::LONGEST_GAP;
 use crate::time::Time;
-use crate::wire::class::Width;
+use crate::wire::class::{Class, Width};
 use crate::wire::introduction::Introduction;
 use crate::wire::nonce::ProcessId;
 
-/// The peers are spread over this many locks.
-const LOCKS: usize = 16;
+/// The table's first page has this many places, and each further one twice as many as the one before.
+const FIRST_PAGE: usize = 64;
+const PAGES: usize = (u32::BITS + 1 - FIRST_PAGE.ilog2()) as usize;
 
-/// At most one line for each validator index. Guests have none.
+/// A line beside its lock, so that one wait for memory brings both. It is empty once its peer has been forgotten.
 #[derive(Default)]
 #[repr(align(64))]
-struct Part(Mutex<Vec<Option<Box<Line>>>>);
+struct Locked(Mutex<Option<Line>>);
+
+/// A place for each validator index. Guests have none. The table only grows, so finding a line takes no lock.
+type Page = Box<[OnceLock<Box<Locked>>]>;
+
+/// The page of `peer`, and its place there.
+fn place_of(peer: ValidatorIndex) -> (usize, usize) {
+    let page = (peer.get() / FIRST_PAGE + 1).ilog2() as usize;
+    (page, peer.get() + FIRST_PAGE - (FIRST_PAGE << page))
+}
 
 struct Shared {
     own: Mutex<Introduction>,
-    parts: [Part; LOCKS],
+    pages: [OnceLock<Page>; PAGES],
     /// Where a new line's numbers begin. It is far above those of every forgotten line, whose peer may remember them.
     first_number: AtomicU64,
 }
@@ -46,7 +58,7 @@ impl Lines {
             features: Features::OWN.0,
             ..Introduction::default()
         });
-        let shared = Shared { own, parts: Default::default(), first_number: AtomicU64::new(0) };
+        let shared = Shared { own, pages: Default::default(), first_number: AtomicU64::new(0) };
         Self { process: process.short(), shared: Arc::new(shared) }
     }
 
@@ -88,9 +100,12 @@ impl Lines {
     }
 
     fn visit(&self, mut visit: impl FnMut(ValidatorIndex, &mut Counts)) {
-        for (first, part) in self.shared.parts.iter().enumerate() {
-            for (peer, line) in (first..).step_by(LOCKS).zip(locked(&part.0).iter_mut()) {
-                if let Some(line) = line.as_mut().filter(|it| it.counts.handled > 0) {
+        let pages = self.shared.pages.iter().enumerate();
+        for (page, places) in pages.filter_map(|(page, places)| Some((page, places.get()?))) {
+            for (peer, place) in ((FIRST_PAGE << page) - FIRST_PAGE..).zip(places) {
+                if let Some(Locked(line)) = place.get().map(Box::as_ref)
+                    && let Some(line) = locked(line).as_mut().filter(|it| it.counts.handled > 0)
+                {
                     visit(ValidatorIndex(peer as u32), &mut line.counts);
                 }
             }
@@ -120,28 +135,63 @@ impl Lines {
     }
 
     pub(crate) fn forget_peer(&self, peer: ValidatorIndex) {
-        if let Some(mut line) = self.part(peer).get_mut(peer.get() / LOCKS).and_then(Option::take) {
+        if let Some(mut line) = self.find(peer).and_then(|it| locked(&it.0).take()) {
             self.shared.first_number.fetch_max(line.numbers_end() + 2 * LONGEST_GAP, Relaxed);
         }
     }
 
-    fn part(&self, peer: ValidatorIndex) -> MutexGuard<'_, Vec<Option<Box<Line>>>> {
-        locked(&self.shared.parts[peer.get() % LOCKS].0)
+    #[inline]
+    fn find(&self, peer: ValidatorIndex) -> Option<&Locked> {
+        let (page, place) = place_of(peer);
+        self.shared.pages[page].get()?[place].get().map(Box::as_ref)
     }
 
+    /// Begins to fetch the line of `peer`.
+    #[inline]
+    pub(super) fn prefetch(&self, peer: ValidatorIndex) {
+        self.find(peer).into_iter().for_each(prefetch);
+    }
+
+    /// Begins to fetch its numbers of `class`. This waits for the line.
+    #[inline]
+    pub(super) fn prefetch_class(&self, peer: ValidatorIndex, class: Class) {
+        if class != Class::FIRST {
+            self.read(peer, |line| line.prefetch(class));
+        }
+    }
+
+    #[inline]
     pub(super) fn read<T>(&self, peer: ValidatorIndex, read: impl FnOnce(&Line) -> T) -> Option<T> {
-        self.part(peer).get(peer.get() / LOCKS)?.as_deref().map(read)
+        locked(&self.find(peer)?.0).as_ref().map(read)
     }
 
     /// Works on the line of the member `peer`, which is made if there is none.
     #[inline]
     pub(super) fn with<T>(&self, peer: ValidatorIndex, work: impl FnOnce(&mut Line) -> T) -> T {
         assert!(!peer.is_guest(), "guests have no lines");
-        let (mut part, place) = (self.part(peer), peer.get() / LOCKS);
-        if part.len() <= place {
-            part.resize_with(place + 1, || None);
+        let (page, place) = place_of(peer);
+        let new_page = || (0..FIRST_PAGE << page).map(|_| OnceLock::new()).collect();
+        let line = self.shared.pages[page].get_or_init(new_page)[place].get_or_init(Box::default);
+        let new = || Line::numbering_from(self.shared.first_number.load(Relaxed));
+        work(locked(&line.0).get_or_insert_with(new))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_peer_keeps_its_own_line_on_whatever_page() {
+        let lines = Lines::new(ProcessId(1));
+        let peers = [0, 63, 64, 191, 192, 19_999].map(ValidatorIndex);
+        for peer in peers {
+            lines.with(peer, |line| line.counts.handled = 1 + u64::from(peer.0));
         }
-        let new = || Box::new(Line::numbering_from(self.shared.first_number.load(Relaxed)));
-        work(part[place].get_or_insert_with(new))
+        lines.forget_peer(peers[1]);
+        let mut visited = Vec::new();
+        lines.for_each(|peer, counts| visited.push((peer.0, counts.handled)));
+        assert_eq!(visited, [0, 64, 191, 192, 19_999].map(|it| (it, 1 + u64::from(it))));
+        assert_eq!(lines.counts(ValidatorIndex(u32::MAX)), Counts::default());
     }
 }

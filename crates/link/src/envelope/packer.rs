@@ -54,7 +54,10 @@ impl Packer {
         let (kind, place) = ((parcel.to, rank, first.batching()), self.parcels.len());
         match self.lasts.insert(kind, place) {
             Some(last) => self.next[last] = Some(place),
-            None => self.firsts.push((kind, place)),
+            None => {
+                self.lines.prefetch(parcel.to);
+                self.firsts.push((kind, place));
+            }
         }
         self.parcels.push(parcel);
         self.next.push(None);
@@ -75,6 +78,15 @@ impl Packer {
         }
         let (own_width, room) = (self.lines.own().width, Vec::with_capacity(self.parcels.len()));
         let mut load = Load::of(std::mem::replace(&mut self.parcels, room));
+        if own_width > Width::ONE {
+            for &((to, ..), first) in &self.firsts {
+                let Some(((slot, number), _)) = load.parcels[first].bodies()[0].place() else {
+                    continue;
+                };
+                self.lines
+                    .prefetch_class(to, Class::of_set(cluster, slot, number).modulo(own_width));
+            }
+        }
         for (kind @ (to, rank, batching), first) in self.firsts.drain(..) {
             let theirs =
                 (!to.is_guest()).then(|| self.lines.read(to, |it| it.width).unwrap_or_default());

@@ -10,7 +10,7 @@ use crate::envelope::line::Standing;
 use crate::envelope::lines::Lines;
 use crate::io::counters::Counter;
 use crate::time::Time;
-use crate::wire::datagram::{Enveloped, FIRST_TAGGED_TYPE};
+use crate::wire::datagram::{Enveloped, FIRST_TAGGED_TYPE, Head};
 use crate::wire::message::{Message, RECEIPT};
 use crate::wire::packet::{KeyPrefix, Packet, UnhashedPacket};
 
@@ -65,6 +65,20 @@ pub struct Unpacker {
 impl Unpacker {
     pub fn new(lines: Lines) -> Self {
         Self { lines, halves: Halves::default(), notices: Vec::new() }
+    }
+
+    /// Fetches what it will take to [open](Self::open) the `datagrams`. Each table is a wait for memory, and depends on the one
+    /// before. So all the senders go through one table before any goes through the next.
+    pub fn prepare(&self, auth: &Authenticator, cluster: &Cluster, datagrams: &[&[u8]]) {
+        let mut claims = Vec::from_iter(datagrams.iter().filter_map(|it| Head::claim_in(it)));
+        claims.dedup();
+        let member = |(sender, class)| Some((*cluster.senders(sender).first()?, class));
+        let members = Vec::from_iter(claims.into_iter().filter_map(member));
+        for &(member, _) in &members {
+            auth.prefetch(cluster, member);
+            self.lines.prefetch(member);
+        }
+        members.into_iter().for_each(|(member, class)| self.lines.prefetch_class(member, class));
     }
 
     /// Checks the head of `datagram`, and notes its number; `None` if it is not authentic.

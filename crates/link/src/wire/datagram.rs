@@ -86,6 +86,12 @@ impl Head {
         })
     }
 
+    /// The sender and the class that the bytes of a datagram name.
+    #[inline]
+    pub(crate) fn claim_in(datagram: &[u8]) -> Option<(KeyPrefix, Class)> {
+        Self::read(datagram.first_chunk()?).map(|it| (it.sender, it.class))
+    }
+
     /// Writes it over the head of a well-formed `datagram`, with the tag that fits.
     pub(crate) fn seal_over(self, key: &PairKey, datagram: &mut [u8]) {
         let tag = RawDatagram { head: self, bytes: datagram }.tag_under(key);

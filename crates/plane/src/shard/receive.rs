@@ -3,7 +3,6 @@
 //! Most packets bring a bare shred, or a shred of a set that is already rebuilt, and take a short way
 //! that hashes nothing (`handle_unhashed`). Whatever is not a shred of a wave or of a push goes to the core.
 
-use std::hint::black_box;
 use std::ops::ControlFlow;
 
 use kestrel_link::cluster::epoch::ValidatorIndex;
@@ -25,8 +24,9 @@ use crate::shard::{Outcome, Turn};
 impl Turn<'_> {
     /// Takes datagrams from the network. The more at once, the less each costs.
     pub fn receive_datagrams(&mut self, datagrams: &[&[u8]]) {
-        // Another core may have read them. Touching all their headers first lets the cache misses overlap.
-        black_box(datagrams.iter().flat_map(|it| it.first()).fold(0, |all, byte| all ^ byte));
+        let (env, out) = self.core.port();
+        let (unpacker, auth) = out.unpacker();
+        unpacker.prepare(auth, &env.cluster, datagrams);
         let (mut batch, mut senders) = (Batch::new(), Batch::new());
         for bytes in datagrams {
             let datagram = RawDatagram::parse(bytes).map_err(|why| {
