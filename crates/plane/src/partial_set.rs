@@ -23,7 +23,7 @@ use kestrel_link::wire::relay_map::RelayMapId;
 use kestrel_link::wire::shred_bitmap::ShredBitmap;
 use kestrel_shred::{
     BadCode, CodedSet, Payload, Place, SignedHeader, Slab, UnhashedBare, VerifiedHeader,
-    VerifiedShred,
+    VerifiedShred, prefetch,
 };
 
 use crate::seam::Holding;
@@ -212,6 +212,14 @@ impl PartialSet {
             |bare: &HeldBare| bare.index == index && !bare.is_vetted() && !is_copy(bare);
         let is_disputed = self.held.contains(index) && self.bare.iter().any(contradicts);
         !self.has_failed && !is_disputed
+    }
+
+    /// Begins to fetch the memory for a bare shred at `index`, which must be one of the shape's.
+    pub(crate) fn prefetch(&mut self, index: u8) {
+        if let Some((slab, _)) = self.slab.as_ref().filter(|_| !self.held.contains(index)) {
+            prefetch(slab.row(index));
+            self.bare.spare_capacity_mut().first().into_iter().for_each(prefetch);
+        }
     }
 
     /// Adds a bare shred. A vetted one takes the place of an unvetted one.

@@ -333,6 +333,16 @@ impl Sets {
         Some((&set.header, set.arrivals.is_direct))
     }
 
+    /// Begins to fetch the memory that a bare shred for this place would be written to.
+    pub(crate) fn prefetch(&mut self, Place { slot, number, set: id, index }: Place) {
+        if let Some(set) = self.slots.get_mut(&slot).and_then(|it| it.get_mut(number, id))
+            && let Stage::Partial(partial) = &mut set.stage
+            && usize::from(index) < set.header.shape.total()
+        {
+            partial.prefetch(index);
+        }
+    }
+
     /// Notes that a shred of this set has come directly from its leader.
     pub(crate) fn note_direct(&mut self, SetKey { slot, number, id }: SetKey) {
         if let Some(set) = self.slots.get_mut(&slot).and_then(|it| it.get_mut(number, id)) {

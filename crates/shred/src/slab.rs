@@ -64,11 +64,13 @@ impl Slab {
     }
 
     /// The row at `index`, which must be one of the shape's indices.
+    #[inline]
     pub fn row(&self, index: u8) -> &Payload {
         row(self.data.as_ref(), self.parity.as_ref(), index)
     }
 
     /// The same row, to write to.
+    #[inline]
     pub fn row_mut(&mut self, index: u8) -> &mut Payload {
         self.rows_mut().nth(index.into()).expect("the index is one of the shape's")
     }
@@ -140,6 +142,7 @@ impl Payloads {
     }
 }
 
+#[inline]
 fn row<'a>(data: &'a [u8], parity: &'a [u8], index: u8) -> &'a Payload {
     let (data, index) = (data.as_chunks().0, usize::from(index));
     data.get(index).unwrap_or_else(|| &parity.as_chunks().0[index - data.len()])

@@ -15,7 +15,7 @@ use kestrel_link::wire::message::Flow;
 use kestrel_link::wire::packet::{
     Batch, Body, MAX_DATAGRAM_BYTES, Packet, Route, UnhashedBarePacket, UnhashedPacket,
 };
-use kestrel_shred::Unhashed;
+use kestrel_shred::{Shred, Unhashed};
 
 use crate::parked::Waiting;
 use crate::seam::{Handover, Referral, Report, awaited_slot};
@@ -28,28 +28,40 @@ impl Turn<'_> {
         let (unpacker, auth) = out.unpacker();
         unpacker.prepare(auth, &env.cluster, datagrams);
         let (mut batch, mut senders) = (Batch::new(), Batch::new());
-        for bytes in datagrams {
-            let datagram = RawDatagram::parse(bytes).map_err(|why| {
-                self.out().note_received(bytes.len(), false);
-                self.out().count(why.into());
-            });
-            let Ok(datagram) = datagram else { continue };
-            let Some(arrival) = self.open_datagram(&datagram) else { continue };
-            for frame in datagram.frames() {
-                let Some(packet) = self.take_frame(&arrival, frame) else { continue };
-                if let Some(outcome) = self.handle_unhashed(&packet) {
-                    self.finish_packet(outcome);
-                    continue;
-                }
-                batch.push(packet);
-                senders.push(arrival.from);
-                if batch.is_full() {
-                    self.receive_batch(&mut batch, &mut senders);
+        for some in datagrams.chunks(Shred::BATCH) {
+            // Opening takes a lock, and so would wait for each earlier payload to reach memory.
+            let opened = Batch::from_iter(some.iter().filter_map(|bytes| self.open_bytes(bytes)));
+            for (arrival, datagram) in &opened {
+                for frame in datagram.frames() {
+                    let Some(packet) = self.take_frame(arrival, frame) else { continue };
+                    if let Some(outcome) = self.handle_unhashed(&packet) {
+                        self.finish_packet(outcome);
+                        continue;
+                    }
+                    batch.push(packet);
+                    senders.push(arrival.from);
+                    if batch.is_full() {
+                        self.receive_batch(&mut batch, &mut senders);
+                    }
                 }
             }
         }
         self.receive_batch(&mut batch, &mut senders);
         self.pass_on_notices();
+    }
+
+    /// Opens a datagram, and begins to fetch the rows to which its bare shreds are likely to go.
+    fn open_bytes<'a>(&mut self, bytes: &'a [u8]) -> Option<(Arrival, RawDatagram<'a>)> {
+        let datagram = RawDatagram::parse(bytes).map_err(|why| {
+            self.out().note_received(bytes.len(), false);
+            self.out().count(why.into());
+        });
+        let datagram = datagram.ok()?;
+        let arrival = self.open_datagram(&datagram)?;
+        for place in datagram.frames().filter_map(UnhashedPacket::bare_place) {
+            self.shard.sets.prefetch(place);
+        }
+        Some((arrival, datagram))
     }
 
     fn receive_batch(
