@@ -33,7 +33,10 @@ pub(super) struct Piece {
 }
 
 /// A datagram that is yet to be written.
+#[derive(Clone)]
 pub(super) struct Laid {
+    /// The parcel whose keys seal it. Its pieces may be those of another peer's parcels with the same bodies.
+    pub(super) sealed_by: u32,
     pub(super) class: Class,
     pub(super) number: u64,
     pub(super) len: usize,
@@ -51,11 +54,11 @@ pub(super) struct Load {
 impl Load {
     pub(super) fn of(parcels: Vec<Parcel>) -> Self {
         let bodies = parcels.iter().map(|it| it.bodies().len()).sum();
-        Self { parcels, pieces: Vec::with_capacity(bodies), datagrams: Vec::with_capacity(bodies) }
+        Self { parcels, pieces: Vec::new(), datagrams: Vec::with_capacity(bodies) }
     }
 
     #[inline]
-    pub(super) fn parcel(&self, piece: &Piece) -> &Parcel {
+    fn parcel(&self, piece: &Piece) -> &Parcel {
         &self.parcels[piece.parcel as usize]
     }
 
@@ -86,7 +89,7 @@ impl Load {
 }
 
 /// What the datagrams of one peer and rank must keep to.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub(super) struct Path {
     pub(super) size: usize,
     /// The greater of the two ends' widths.
@@ -161,6 +164,14 @@ impl Layout {
         self.first
     }
 
+    /// The same by copying the `model` datagrams, which carry the same bodies on a like path. A relay sends each run to dozens of peers.
+    pub(super) fn repeat(&mut self, load: &mut Load, model: Range<usize>, parcel: usize) -> usize {
+        self.first = load.datagrams.len();
+        load.datagrams.extend_from_within(model);
+        load.datagrams[self.first..].iter_mut().for_each(|it| it.sealed_by = parcel as u32);
+        self.first
+    }
+
     fn gather(&mut self, cluster: &Cluster, load: &Load, path: Path, place: usize) {
         let parcel = &load.parcels[place];
         for (nth, body) in parcel.bodies().iter().enumerate() {
@@ -210,6 +221,10 @@ impl Layout {
 pub(super) fn add_rider(load: &mut Load, parcel: Parcel) {
     let (place, len) = (load.parcels.len() as u32, parcel.bodies()[0].frame_len() as u32);
     load.parcels.push(parcel);
+    // Its pieces may be shared with another datagram.
+    let (last, end) = (load.datagrams.last_mut().expect("there is one"), load.pieces.len() as u32);
+    load.pieces.extend_from_within(last.pieces.start as usize..last.pieces.end as usize);
+    last.pieces = end..load.pieces.len() as u32;
     add(load, Piece { parcel: place, nth: 0, half: None, len }, len as usize, Class::MESSAGES);
 }
 
@@ -218,7 +233,13 @@ pub(super) fn add_rider(load: &mut Load, parcel: Parcel) {
 fn add(load: &mut Load, piece: Piece, room: usize, class: Class) {
     let (len, place) = (piece.len as usize, load.pieces.len() as u32);
     if len > room || !load.datagrams.last().is_some_and(|last| load.may_join(last, &piece)) {
-        load.datagrams.push(Laid { class, number: 0, len: HEAD_BYTES, pieces: place..place });
+        load.datagrams.push(Laid {
+            sealed_by: piece.parcel,
+            class,
+            number: 0,
+            len: HEAD_BYTES,
+            pieces: place..place,
+        });
     }
     let last = load.datagrams.last_mut().expect("there is one");
     (last.len, last.pieces.end) = (last.len + len, place + 1);

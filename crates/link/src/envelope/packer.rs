@@ -24,6 +24,13 @@ pub const RIDER_BYTES: usize = 32;
 /// What parcels must have in common to share datagrams.
 type Kind = (ValidatorIndex, Rank, Batching);
 
+/// The datagrams that have just been laid out for one peer, from its `first` parcel on.
+struct Model {
+    path: Path,
+    first: usize,
+    datagrams: Range<usize>,
+}
+
 /// The driver flushes it in every turn, which bounds it.
 pub struct Packer {
     lines: Lines,
@@ -87,13 +94,22 @@ impl Packer {
                     .prefetch_class(to, Class::of_set(cluster, slot, number).modulo(own_width));
             }
         }
+        let mut latest = None::<Model>;
         for (kind @ (to, rank, batching), first) in self.firsts.drain(..) {
             let theirs =
                 (!to.is_guest()).then(|| self.lines.read(to, |it| it.width).unwrap_or_default());
             let width = theirs.map_or(Width::ONE, |it| it.max(own_width));
             let path = Path { size: load.parcels[first].size, width, batching };
-            let parcels = std::iter::successors(Some(first), |&place| self.next[place]);
-            let mut start = self.layout.lay_out(cluster, &mut load, path, parcels);
+            let parcels =
+                |first| std::iter::successors(Some(first), |&place: &usize| self.next[place]);
+            let runs = |first| parcels(first).map(|place| load.parcels[place].bodies().as_ptr());
+            let model =
+                latest.take().filter(|it| it.path == path && runs(it.first).eq(runs(first)));
+            let mut start = match model {
+                Some(model) => self.layout.repeat(&mut load, model.datagrams, first),
+                None => self.layout.lay_out(cluster, &mut load, path, parcels(first)),
+            };
+            latest = Some(Model { path, first, datagrams: start..load.datagrams.len() });
             if rank != Rank::Bulk
                 && !to.is_guest()
                 && self.layout.free_room(&load, path) >= RIDER_BYTES
@@ -102,6 +118,7 @@ impl Packer {
                 assert!(message.frame_len() <= RIDER_BYTES, "the rider is too long");
                 let parcel = load.parcels[first].with_body(message);
                 add_rider(&mut load, parcel);
+                latest = None;
             }
             let mut stamp = [0, 0, Head::time_of(now)];
             if !to.is_guest() {

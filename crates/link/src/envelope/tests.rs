@@ -282,3 +282,33 @@ fn a_receipt_rides_only_where_it_is_free_and_only_the_latest_counts() {
         [Notice::Receipt { from: SENDER, message: receipt, time, at }]
     );
 }
+
+#[test]
+fn peers_that_are_sent_one_run_together_get_the_bytes_that_each_would_get_alone() {
+    let listed =
+        (0..7).map(|it| Validator::new(key(it).public(), 1, ([127, 0, 0, 1 + it], 9).into()));
+    let cluster =
+        Cluster::new(ValidatorFile::new(ClusterId([7; 32]), 0, listed.collect())).unwrap();
+    let (auth, set) = (Authenticator::new(&cluster, key(0)), Pair::new(1).set(1, 200_000));
+    let run = |indices: std::ops::Range<u8>| {
+        let bare =
+            indices.map(|it| Body::Bare(RelayMapId::FIRST_WAVE, BareShred::from(&set.shred(it))));
+        Run::new([Body::Shred(Route::FIRST_WAVE, set.shred(0).into())].into_iter().chain(bare))
+    };
+    let (one, other) = (run(1..2), run(2..3));
+    // The second peer gets a rider, the fifth another run, and the last has a narrow path.
+    let peers = [&one, &one, &one, &one, &other, &other].into_iter().zip(1..);
+    let sent = |peers_in_a_turn: usize| {
+        let (mut packer, mut bytes) = (Packer::new(Lines::new(ProcessId(10))), Vec::new());
+        for turn in Vec::from_iter(peers.clone()).chunks(peers_in_a_turn) {
+            for &(run, to) in turn {
+                let size = if to == 6 { LEAST_SIZE } else { USUAL_SIZE };
+                packer.push(Parcel::of_run(&auth, ValidatorIndex(to), run, false, size));
+            }
+            let rider = |to: ValidatorIndex| (to.0 == 2).then(|| Bytes::from_static(&[RECEIPT, 1]));
+            packer.flush(&cluster, Time(0), rider, |train| train.write_to(&mut bytes));
+        }
+        bytes
+    };
+    assert!(sent(6) == sent(1));
+}

@@ -112,7 +112,7 @@ impl Train {
 
     /// The head of a datagram, but for its tag.
     fn head(&self, laid: &Laid) -> (&Sealer, Head) {
-        let sealer = &self.load.parcel(&self.load.pieces_of(laid)[0]).sealer;
+        let sealer = &self.load.parcels[laid.sealed_by as usize].sealer;
         let ([from, to, time], &Laid { class, number, .. }) = (self.stamp, laid);
         (sealer, Head { class, sender: sealer.sender, from, to, number, time, tag: 0 })
     }
