@@ -205,22 +205,28 @@ impl BlockSets {
         if run.is_empty() { self.next().into_iter().collect() } else { Ok(run) }
     }
 
-    /// The next sets that lie near each other, up to the first that is not sound.
+    /// The next sets that are in memory, or else those that lie near each other, up to the first that is not sound.
     fn read_run(&self, most: usize) -> Option<Vec<Set>> {
         let left = &self.manifest.sets[self.next..][..most.min(self.len())];
+        let recent = left.iter().scan(RUN_BYTES, |room, set| {
+            *room = room.checked_sub(set.header.len.into())?;
+            self.reader.recent(set)
+        });
+        let recent = Vec::from_iter(recent);
+        if !recent.is_empty() {
+            return Some(recent);
+        }
         let (segment, start) = (left.first()?.at.segment, left[0].range().start);
         let near = left.iter().take_while(|set| {
             let range = set.range();
             set.at.segment == segment && start <= range.start && range.end <= start + RUN_BYTES
         });
-        near.clone().map(|set| self.reader.recent(set)).collect::<Option<_>>().or_else(|| {
-            let end = near.clone().map(|set| set.range().end).max()?;
-            let bytes = self.reader.source.read_at(segment, start..end).ok()?;
-            Some(Vec::from_iter(near.map_while(|set| {
-                let data = bytes.get((set.range().start - start) as usize..)?;
-                self.reader.check(set, bytes.slice_ref(data.get(..set.header.len as usize)?))
-            })))
-        })
+        let end = near.clone().map(|set| set.range().end).max()?;
+        let bytes = self.reader.source.read_at(segment, start..end).ok()?;
+        Some(Vec::from_iter(near.map_while(|set| {
+            let data = bytes.get((set.range().start - start) as usize..)?;
+            self.reader.check(set, bytes.slice_ref(data.get(..set.header.len as usize)?))
+        })))
     }
 }
 

@@ -10,7 +10,8 @@ pub struct Cache<K: Hash + Eq, V> {
     /// Each value, and its size.
     values: LruCache<K, (V, usize)>,
     bytes: usize,
-    limit: usize,
+    /// A change takes effect with the next insertion.
+    pub limit: usize,
 }
 
 impl<K: Hash + Eq, V: Clone> Cache<K, V> {
