@@ -219,7 +219,7 @@ impl Open {
                     self.by_place.range(status.from..).take_while(|it| *it.0 < status.until);
                 named.for_each(|(_, account)| account.note_status(status));
             }
-            // Played partners send no statuses, so the node may take them to have fallen silent.
+            // The node pushes a played partner what that says it lacks.
             Content::Message(_) | Content::Shred(Body::Shred(Route::Push, _)) => {}
             Content::Shred(_) => tally.served += 1,
             Content::Bad => tally.wrong_packets += 1,

@@ -1,22 +1,24 @@
 //! The node's client. It follows the events and moves the root, as a ledger would, and reads every block back.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
 use kestrel_api::client::Event;
 use kestrel_api::{Client, Status};
+use kestrel_protocol::Time;
 use kestrel_shred::{BlockId, Lanes, Slot};
 use tokio::sync::{Mutex, mpsc, watch};
 
 use super::accounts::Accounts;
 use super::stage::now;
+use super::waits::Histogram;
 
 /// The number of slots by which the root trails the tip.
 pub(super) const ROOT_LAG: usize = 4;
 
-/// The blocks that are complete and have yet to be read, each with the hash that its bytes must have.
-pub(super) type Unread = (BlockId, blake3::Hash);
+/// The blocks that are complete and have yet to be read, each with the hash that its bytes must have, and since when.
+pub(super) type Unread = (BlockId, blake3::Hash, Time);
 
 /// How far the client has got.
 #[derive(Default)]
@@ -25,12 +27,34 @@ pub(super) struct Progress {
     /// The blocks that have been asked for and answered, and those of them that had the right bytes.
     pub read: AtomicUsize,
     pub right: AtomicUsize,
+    /// From `Complete` to the last byte.
+    pub waits: std::sync::Mutex<Histogram>,
+    /// What became of the first block that was not read back right.
+    pub first_failure: OnceLock<String>,
 }
 
 impl Progress {
-    fn note_read(&self, got: Option<blake3::Hash>, expected: blake3::Hash) {
-        self.right.fetch_add(usize::from(got == Some(expected)), Relaxed);
+    fn note_read(&self, got: Result<blake3::Hash, Status>, (id, expected, since): Unread) {
+        let failure = match got {
+            Ok(hash) => (hash != expected).then(|| "other bytes".to_owned()),
+            Err(status) => Some(status.to_string()),
+        };
+        let wait = now() - since;
+        self.waits.lock().expect("no panics").extend([wait]);
+        match failure {
+            Some(why) => {
+                _ = self
+                    .first_failure
+                    .set(format!("place {}, {wait:.1?} after Complete: {why}", id.slot()))
+            }
+            None => _ = self.right.fetch_add(1, Relaxed),
+        }
         self.read.fetch_add(1, Relaxed);
+    }
+
+    /// How many blocks are complete and have yet to be read.
+    pub fn unread(&self) -> usize {
+        self.completed.load(Relaxed).saturating_sub(self.read.load(Relaxed))
     }
 }
 
@@ -51,7 +75,7 @@ pub(super) async fn follow(
         let Some(hash) = accounts.note_complete(id, now()) else { continue };
         progress.completed.fetch_add(1, Relaxed);
         // The queue is closed only once the trial is over.
-        let _ = unread.send((id, hash));
+        let _ = unread.send((id, hash, now()));
         let cut = unrooted.entry(info.block.slot).or_insert_with(|| vec![None; lanes.count()]);
         cut[usize::from(lanes.lane_of_block(id).0)] = Some(id);
         while unrooted.len() > ROOT_LAG
@@ -77,8 +101,8 @@ pub(super) async fn read(
     progress: Arc<Progress>,
 ) {
     loop {
-        let Some((id, expected)) = unread.lock().await.recv().await else { return };
-        progress.note_read(hash_of(&client, id).await.ok(), expected);
+        let Some(block) = unread.lock().await.recv().await else { return };
+        progress.note_read(hash_of(&client, block.0).await, block);
     }
 }
 
@@ -97,9 +121,10 @@ mod tests {
     #[test]
     fn a_block_is_right_only_if_its_own_bytes_are_read_back() {
         let [block, other] = [b"block", b"other"].map(|it| blake3::hash(it));
-        for (got, right) in [(Some(block), 1), (Some(other), 0), (None, 0)] {
+        for (got, right) in [(Ok(block), 1), (Ok(other), 0), (Err(Status::data_loss("")), 0)] {
             let progress = Progress::default();
-            progress.note_read(got, block);
+            progress.note_read(got, (BlockId([0; 32]), block, now()));
+            assert_eq!(progress.first_failure.get().is_none(), right == 1);
             assert_eq!([progress.read.into_inner(), progress.right.into_inner()], [1, right]);
         }
     }

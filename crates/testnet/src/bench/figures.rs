@@ -7,6 +7,9 @@ use serde::Serialize;
 
 use super::{Floor, Leading, Search, Trial};
 
+/// The counters that may explain a failed trial have one of these in their names.
+const LOSSES: [&str; 7] = ["drops", "full", "unrelayed", "unstored", "budget", "late", "repair"];
+
 /// The trials of one node, and that node's floor.
 #[derive(Clone, Debug, Serialize)]
 pub struct Role {
@@ -157,6 +160,9 @@ impl fmt::Display for Trial {
         )?;
         writeln!(f, "  packet in to packet out: {}", self.relay_ms)?;
         writeln!(f, "  last needed packet to Complete: {}", self.complete_ms)?;
+        if self.includes_reading {
+            writeln!(f, "  Complete to read back: {}", self.read_ms)?;
+        }
         if !self.is_right() {
             let Self { late_blocks, misacknowledged_blocks, unrelayed, wrong_packets, .. } = self;
             let misread = self.failed_blocks - late_blocks;
@@ -165,6 +171,13 @@ impl fmt::Display for Trial {
                 "  FAILED: of {blocks} blocks, {late_blocks} late, {misread} not read back and {misacknowledged_blocks} \
                  wrongly acknowledged; {unrelayed} shreds not relayed, {wrong_packets} packets sent in error"
             )?;
+            let losses =
+                self.counters.iter().filter(|(name, _)| LOSSES.iter().any(|it| name.contains(it)));
+            let losses = Vec::from_iter(losses.map(|(name, count)| format!("{name} {count}")));
+            writeln!(f, "  the node counted: {}", losses.join(", "))?;
+        }
+        if let Some(misread) = &self.first_misread {
+            writeln!(f, "  the first block not read back: {misread}")?;
         }
         if let Some(seconds) = self.first_fault_seconds {
             writeln!(f, "  the first of those came after {seconds:.1} s")?;

@@ -8,6 +8,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use kestrel_api::{Address, Client, Target};
+use kestrel_protocol::MAX_DATAGRAM_BYTES;
 use rustix::fs::{FallocateFlags, fallocate};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use tempfile::TempDir;
@@ -112,6 +113,8 @@ impl Node {
         if stage.is_width_fixed {
             settings.insert("shards".into(), (stage.width.get() as i64).into());
         }
+        // Loopback would carry jumbo datagrams, which most validators' paths do not.
+        settings.insert("max_datagram_bytes".into(), (MAX_DATAGRAM_BYTES as i64).into());
         if slots * stage.load.slot_bytes() > KEPT_BYTES {
             // The scrub would take the freed blocks for damage, and fetch them again.
             settings.insert("scrub_bytes_per_second".into(), 0.into());

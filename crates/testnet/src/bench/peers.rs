@@ -102,9 +102,11 @@ impl Peers {
 
     /// Has `from` send the node a message.
     pub fn tell(&self, stage: &Stage, from: ValidatorIndex, message: &Message) {
-        let datagram = stage.link(from).seal(message.encode()).to_bytes();
+        let mut datagram = stage.link(from).seal(message.encode()).to_bytes();
+        let len = datagram.len();
+        stage.stamp(from, &mut datagram, len);
         // A failed send looks like one more lost packet to the node, which copes with that.
-        let _ = self.send(stage, from, &datagram, datagram.len());
+        let _ = self.send(stage, from, &datagram, len);
     }
 
     /// Runs `work`, and meanwhile gives `hear` all that the sockets receive.
@@ -145,7 +147,7 @@ struct Sweeper<'a> {
     unparsed: Vec<(ValidatorIndex, Time, Range<usize>)>,
     /// How many runs they came in.
     runs: usize,
-    /// The answers that are on their way, and when each is to arrive.
+    /// The messages that are on their way, and when each is to arrive.
     answers: Vec<(Time, ValidatorIndex, Message)>,
 }
 
@@ -230,12 +232,13 @@ impl<'a> Sweeper<'a> {
             arrivals.extend(contents.map(|content| Arrival { to, at, content }));
         }
         for Arrival { to, at, content } in &arrivals {
-            if let Content::Message(message) = content
-                && let Some(round_trip) = self.stage.answer_delay(*to)
-            {
+            let Content::Message(message) = content else { continue };
+            if let Some(round_trip) = self.stage.answer_delay(*to) {
                 let answers = self.stage.answers(*to, message).into_iter();
                 self.answers.extend(answers.map(|answer| (*at + round_trip, *to, answer)));
             }
+            let due = *at + self.stage.cast.one_way(*to, self.stage.node);
+            self.answers.extend(self.stage.like_message(*to, message).map(|it| (due, *to, it)));
         }
         let oldest = arrivals.iter().map(|it| it.at).min();
         (self.hear)(&arrivals);

@@ -18,6 +18,9 @@ const SHORT_TRIAL: Duration = Duration::from_secs(3);
 /// builds up a backlog takes longer.
 const SUSTAINED_WITHIN_MS: f64 = 100.0;
 
+/// And only if 99% of them have been read back this soon after that.
+const READ_WITHIN_MS: f64 = 500.0;
+
 /// The outcome of the search.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Search {
@@ -32,7 +35,10 @@ pub struct Search {
 impl Trial {
     /// Whether the node was offered the trial's rate, and kept up with it.
     pub fn is_sustained(&self) -> bool {
-        self.is_right() && self.complete_ms.p99 <= SUSTAINED_WITHIN_MS && !self.benchmark_was_late
+        self.is_right()
+            && self.complete_ms.p99 <= SUSTAINED_WITHIN_MS
+            && self.read_ms.p99 <= READ_WITHIN_MS
+            && !self.benchmark_was_late
     }
 }
 

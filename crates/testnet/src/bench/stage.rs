@@ -7,8 +7,9 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use kestrel_node::net::usual_width;
 use kestrel_protocol::{
-    Authenticator, Body, Class, Cluster, Datagram, Enveloped, Head, Message, RawDatagram,
-    RelayMapPart, Request, Settings, Time, ValidatorFile, ValidatorIndex, Width, class_of,
+    Authenticator, Body, Class, Cluster, Datagram, Enveloped, Features, Head, Introduction,
+    Message, Nonce, Probe, ProcessId, RawDatagram, RelayMapPart, Request, Settings, Shown, Time,
+    ValidatorFile, ValidatorIndex, Width, class_of,
 };
 use kestrel_shred::Slot;
 use rayon::prelude::*;
@@ -20,6 +21,9 @@ use super::script::Stripes;
 
 /// How long the node has to start before the first slot begins.
 const LEAD_IN: Duration = Duration::from_millis(1500);
+
+/// The process that each played validator says it is.
+const PROCESS: ProcessId = ProcessId(1);
 
 /// Reads the wall clock, which the node and the kernel's packet timestamps also use.
 pub(super) fn now() -> Time {
@@ -134,7 +138,31 @@ impl<'a> Stage<'a> {
             Message::Request(_, Request::RelayMap(slot, _)) if !self.timetables.is_empty() => {
                 self.map_parts(*slot).into_iter().map(Message::RelayMap).collect()
             }
-            _ => Vec::from_iter(self.cast.answer(&self.cluster, self.node, peer, message)),
+            _ => {
+                let mut answer = self.cast.answer(&self.cluster, self.node, peer, message);
+                if let Some(Message::Alive(.., own)) = &mut answer {
+                    *own = Introduction {
+                        process: PROCESS,
+                        features: Features::OWN.0,
+                        width: self.width,
+                    };
+                }
+                Vec::from_iter(answer)
+            }
+        }
+    }
+
+    /// What `peer` sends unasked, because the node has sent it this unasked. A receiver gets as many statuses, fingerprints and
+    /// probes as it sends, and from peers that fare as it does. A leader's trial plays its own.
+    pub fn like_message(&self, peer: ValidatorIndex, message: &Message) -> Option<Message> {
+        let is_sent = !self.timetables.is_empty() && self.cast.is_up(peer, self.node);
+        match message {
+            _ if !is_sent || fastrand::f64() < self.cast.loss => None,
+            // A status that has nothing spare is an echo for a leader.
+            Message::Status(status) if status.spare_mbit > 0 => Some(message.clone()),
+            Message::Shown(Shown::Fingerprints(_)) => Some(message.clone()),
+            Message::Probe(..) => Some(Message::Probe(Nonce::at(now()), Probe::default())),
+            _ => None,
         }
     }
 
@@ -162,7 +190,7 @@ impl<'a> Stage<'a> {
             let head = *RawDatagram::parse(datagram).expect("it was sealed here").head();
             let next = &link.numbers[Width::MAX.get().min(head.class.get().into())];
             let number = next.fetch_add(lost + 1, Relaxed) + lost;
-            let head = Head { from: 1, to, number, time, ..head };
+            let head = Head { from: PROCESS.short(), to, number, time, ..head };
             link.authenticator.reseal_bytes(ValidatorIndex(0), head, datagram);
         }
     }

@@ -93,6 +93,10 @@ pub struct Trial {
     /// The time from the last packet that a block needed until the client is told that the block is
     /// complete.
     pub complete_ms: Waits,
+    /// The time from then until the client has the block's last byte, if it reads while the blocks come.
+    pub read_ms: Waits,
+    /// What became of the first block that was not read back right.
+    pub first_misread: Option<String>,
     /// The number of blocks that the node did not complete in time, or whose bytes read back wrong.
     pub failed_blocks: usize,
     /// Those of them that it did not complete in time.
@@ -150,7 +154,7 @@ impl Bench<'_> {
             };
             let early_readers = if includes_reading { READERS } else { 0 };
             start_readers(early_readers)?;
-            let used = self.play(stage, &node, (slots, kind), &accounts)?;
+            let used = self.play(stage, &node, (slots, kind), (&accounts, &progress))?;
             if events.is_finished() {
                 self.runtime.block_on(events)?.map_err(io::Error::other)?;
             }
@@ -193,6 +197,11 @@ impl Bench<'_> {
             served: tally.served / blocks,
             relay_ms: tally.relay_waits.waits(),
             complete_ms: tally.completion_waits.waits(),
+            read_ms: match includes_reading {
+                true => progress.waits.lock().expect("no panics").waits(),
+                false => Waits::default(),
+            },
+            first_misread: progress.first_failure.get().cloned(),
             failed_blocks: blocks - progress.right.load(Relaxed).min(tally.completed),
             late_blocks: blocks - tally.completed,
             first_fault_seconds: tally.before_first_fault.map(seconds),
@@ -213,7 +222,7 @@ impl Bench<'_> {
         stage: &Stage,
         node: &Node,
         (slots, kind): (u64, Kind),
-        accounts: &Accounts,
+        (accounts, progress): (&Accounts, &Progress),
     ) -> io::Result<Used> {
         let (peers, stop) = (&self.peers, &AtomicBool::new(false));
         let used = || self.runtime.block_on(node.used());
@@ -233,7 +242,13 @@ impl Bench<'_> {
                     if warm_slots > 0 && warm.is_none() && now() >= warm_at {
                         warm = Some((now(), used()?));
                     }
-                    node.free_old_blocks()?;
+                    // A block that was freed before it is read would seem to have been lost.
+                    let is_far_behind =
+                        (progress.unread() * stage.load.block_bytes) as u64 > KEPT_BYTES / 2;
+                    stop.fetch_or(is_far_behind && kind == Kind::Rate, Relaxed);
+                    if !is_far_behind {
+                        node.free_old_blocks()?;
+                    }
                     while let Some(account) = accounts.close_next(now()) {
                         stop.fetch_or(
                             kind == Kind::Rate && account.completed_at.get().is_none(),
