@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use tokio::net::{TcpListener, UnixListener, UnixSocket, UnixStream};
 
 use super::connections::{Connection, Connections, Socket};
+use super::unix_stream;
 use crate::address::Address;
 
 /// Whoever may write to a socket's file may call, so only its owner and group may.
@@ -90,7 +91,9 @@ impl ListeningSocket {
                 let _ = stream.set_nodelay(true);
                 Ok(Box::new(stream))
             }
-            Self::Unix(listener, _) => Ok(Box::new(listener.accept().await?.0)),
+            Self::Unix(listener, _) => {
+                Ok(Box::new(unix_stream::UnixStream::new(listener.accept().await?.0)?))
+            }
         }
     }
 

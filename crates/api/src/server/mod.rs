@@ -19,6 +19,7 @@ mod refusal;
 mod remote_signer;
 mod remote_store;
 mod service;
+mod unix_stream;
 
 use std::convert::Infallible;
 use std::thread;
