@@ -141,6 +141,7 @@ pub struct SteppedNode {
     mailbox: Mailbox,
     mailer: Mailer,
     store: Store,
+    reader: Arc<Reader>,
     compute: Arc<dyn TreeCompute>,
     reporter: Reporter,
     queries: Receiver<Query>,
@@ -172,7 +173,8 @@ impl SteppedNode {
         let (archive_sender, archive_queries) =
             crossbeam_channel::bounded(steps::MAX_ARCHIVE_QUERIES);
         let (download_sender, downloads) = crossbeam_channel::unbounded();
-        let (client_reads, reads, archive_reads) = Reads::new();
+        let reader = Arc::new(store.reader());
+        let (client_reads, reads, archive_reads) = Reads::new(&reader);
         let (alive, running) = watch::channel(());
         let address = watch::channel(NO_ADDRESS).1;
         let (signing, signer_queue) = Signing::new(&config, tenure, mailer.clone());
@@ -210,6 +212,7 @@ impl SteppedNode {
             mailer: mailer.clone(),
             scrub: Scrub::new(store.reader(), config.scrub_bytes_per_second.max(1)),
             store,
+            reader,
             compute,
             reporter: Reporter(Arc::new(move |result| mailer.post(Mail::Disk(result)))),
             queries,
@@ -335,6 +338,6 @@ impl SteppedNode {
 
     /// A reader of the node's store.
     pub fn reader(&self) -> Reader {
-        self.store.reader()
+        Reader::clone(&self.reader)
     }
 }

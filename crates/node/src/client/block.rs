@@ -13,7 +13,7 @@ use crate::error::Error;
 use crate::reply::Reply;
 
 /// A block of up to this size is read as it is opened, which costs less than waking the read thread again.
-pub(super) const SMALL_BLOCK_BYTES: u32 = 32 << 10;
+const SMALL_BLOCK_BYTES: u32 = 32 << 10;
 
 /// What the protocol knows that the store does not, at the moment before a block is looked for.
 pub(crate) struct Standing {
@@ -118,7 +118,22 @@ impl BlockReader {
     /// Opens a [lasting](super::lasting) block and reads all of it. Returns `None` for any other, or if anything goes wrong,
     /// since only the protocol can say what that means.
     pub(crate) async fn read_lasting(reads: &Reads, lanes: Lanes, id: BlockId) -> Option<Self> {
-        reads.lasting.has(id).then_some(())?;
+        let len = reads.lasting.len_of(id)?;
+        if let Some((info, sets)) = reads.lasting.in_memory(id) {
+            return Some(Self {
+                lanes,
+                info,
+                rooted: false,
+                is_archived: false,
+                can_deny: false,
+                reads: reads.clone(),
+                run: sets.into_iter(),
+                returned: 0,
+                is_at_end: false,
+                ahead: Ahead::Finished,
+            });
+        }
+        (len <= SMALL_BLOCK_BYTES).then_some(())?;
         let reader = Self::open(reads, lanes, id.slot(), Some(id), Standing::ROOTED).await.ok()?;
         matches!(reader.ahead, Ahead::Finished).then_some(reader)
     }

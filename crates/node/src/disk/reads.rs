@@ -1,5 +1,7 @@
 //! The queue of the reads that clients are waiting for.
 
+use std::sync::Arc;
+
 use crossbeam_channel::{Receiver, Sender};
 use kestrel_shred::{BlockRef, Set};
 use kestrel_store::Reader;
@@ -24,11 +26,12 @@ pub(crate) struct Reads {
 }
 
 impl Reads {
-    /// The clients' end of two new queues, the read thread's end, and the archive threads'.
-    pub(crate) fn new() -> (Self, Receiver<Job>, Receiver<Job>) {
+    /// The clients' end of two new queues, the read thread's end, and the archive threads'. Blocks that are in memory are
+    /// taken from `store` by the clients themselves, for as long as the caller keeps it.
+    pub(crate) fn new(store: &Arc<Reader>) -> (Self, Receiver<Job>, Receiver<Job>) {
         let (local, local_queue) = crossbeam_channel::unbounded();
         let (archived, archived_queue) = crossbeam_channel::unbounded();
-        (Self { local, archived, lasting: LastingBlocks::default() }, local_queue, archived_queue)
+        (Self { local, archived, lasting: LastingBlocks::new(store) }, local_queue, archived_queue)
     }
 
     /// Queues a read. It is skipped if the reply has been dropped before its turn comes.

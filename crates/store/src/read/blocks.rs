@@ -38,6 +38,13 @@ impl Reader {
         Ok(bytes)
     }
 
+    /// All of a block that is held and not rooted, if it is still in memory. This never waits for the disk.
+    pub fn recent_fork(&self, block: BlockRef) -> Option<(BlockInfo, Vec<Set>)> {
+        let Link { info, frame } = self.shared.state.lock().forks.get(&block)?.link;
+        let manifest = self.shared.manifests.lock().get((frame, block))?;
+        Some((info, manifest.sets.iter().map(|set| self.recent(set)).collect::<Option<_>>()?))
+    }
+
     /// Reads a set, whether or not a block has claimed it. `None` if the set is absent or damaged.
     pub fn read_set(&self, slot: Slot, id: SetId) -> Option<Set> {
         let loose = self.shared.loose.lock().get(&(slot, id)).cloned();
