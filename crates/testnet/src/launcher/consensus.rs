@@ -9,6 +9,7 @@ use std::error::Error;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use kestrel_api::client::{Event, Subscription, TimedEvent};
 use kestrel_api::{Client, Code, Status, Target};
 use kestrel_protocol::Time;
@@ -29,6 +30,11 @@ const RETRY_DELAY: Duration = Duration::from_millis(50);
 
 /// A node that takes longer than this to return a block is treated as not answering.
 const READ_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Small blocks that wait to be read are asked for together, up to so many and so many bytes. Their calls then share the
+/// wake-ups and the system calls at both ends.
+const READS_AT_ONCE: usize = 16;
+const BYTES_AT_ONCE: usize = 1 << 20;
 
 /// A block that completes later than this after its slot's end is taken as a sign of a busy disk.
 const LATE: Micros = 300 * MILLI;
@@ -241,8 +247,9 @@ impl Consensus {
             }
         };
         let read_back = async {
-            while let Some(block) = unread.recv().await {
-                self.read_once(block, ReadReason::Completed).await;
+            let mut blocks = Vec::new();
+            while unread.recv_many(&mut blocks, READS_AT_ONCE).await > 0 {
+                self.clone().read_each(std::mem::take(&mut blocks), ReadReason::Completed).await;
             }
         };
         tokio::join!(listen, read_back);
@@ -323,37 +330,48 @@ impl Consensus {
 
     /// Reads blocks that the node has completed, once each.
     pub async fn read_each(self, blocks: Vec<BlockRef>, occasion: ReadReason) {
-        for block in blocks {
-            self.read_once(block, occasion).await;
+        for blocks in self.in_batches(&blocks) {
+            for (&block, hash) in blocks.iter().zip(self.read_all(blocks).await) {
+                if let Some(hash) = hash {
+                    self.run.note(self.node, RecordEvent::Read { block, hash, occasion });
+                }
+            }
         }
+    }
+
+    fn in_batches<'a>(&self, blocks: &'a [BlockRef]) -> impl Iterator<Item = &'a [BlockRef]> {
+        let largest = blocks.iter().filter_map(|it| Some(self.run.script.slot(it.slot)?.len)).max();
+        blocks.chunks((BYTES_AT_ONCE / largest.unwrap_or(0).max(1)).clamp(1, READS_AT_ONCE))
     }
 
     /// Reads the whole rooted chain. A block that the node lacks is asked for again until the
     /// deadline, because the node may still fetch it. Returns the blocks that it lacked.
     pub async fn read_final(&self) -> Vec<BlockRef> {
         let mut lacked = Vec::new();
-        for &block in &self.run.script.chain {
-            let hash = loop {
-                match self.read(block).await {
-                    Some(Some(hash)) => break Some(hash),
-                    _ if self.run.clock.now() < self.run.script.deadline() => {
-                        sleep(RETRY_DELAY).await
+        for blocks in self.in_batches(&self.run.script.chain) {
+            let may_retry = || self.run.clock.now() < self.run.script.deadline();
+            let asked_in_time = may_retry();
+            for (&block, mut answer) in blocks.iter().zip(self.read_all(blocks).await) {
+                let mut is_stale = asked_in_time;
+                while answer.flatten().is_none() && (std::mem::take(&mut is_stale) || may_retry()) {
+                    if may_retry() {
+                        sleep(RETRY_DELAY).await;
                     }
-                    Some(None) => break None,
-                    None => return lacked,
+                    answer = self.read_all(&[block]).await[0];
                 }
-            };
-            self.run
-                .note(self.node, RecordEvent::Read { block, hash, occasion: ReadReason::Final });
-            lacked.extend(hash.is_none().then_some(block));
+                let (Some(hash), occasion) = (answer, ReadReason::Final) else { return lacked };
+                self.run.note(self.node, RecordEvent::Read { block, hash, occasion });
+                lacked.extend(hash.is_none().then_some(block));
+            }
         }
         lacked
     }
 
-    async fn read_once(&self, block: BlockRef, occasion: ReadReason) {
-        if let Some(hash) = self.read(block).await {
-            self.run.note(self.node, RecordEvent::Read { block, hash, occasion });
-        }
+    /// [Reads](Self::read) these blocks at once, on the readers' threads.
+    async fn read_all(&self, blocks: &[BlockRef]) -> Vec<Option<Option<Digest>>> {
+        let (this, wanted) = (self.clone(), blocks.to_vec());
+        let reading = async move { join_all(wanted.iter().map(|&it| this.read(it))).await };
+        self.run.readers.spawn(reading).await.unwrap_or_else(|_| vec![None; blocks.len()])
     }
 
     /// Reads and hashes a block. Returns `Some(None)` if the node says that it cannot give the
@@ -369,9 +387,7 @@ impl Consensus {
             }
             Ok::<Digest, Status>(hasher.finalize().into())
         };
-        // The timer is made on the readers' runtime. The caller's stops first, and its timers then panic.
-        let reading = self.run.readers.spawn(async { timeout(READ_TIMEOUT, read).await });
-        match reading.await.ok()?.ok()? {
+        match timeout(READ_TIMEOUT, read).await.ok()? {
             Ok(hash) => Some(Some(hash)),
             // A status has a source only if the connection failed, in which case it is not the
             // node's answer.
