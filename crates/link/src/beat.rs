@@ -10,8 +10,18 @@ use crate::io::env::Env;
 use crate::peers::Peers;
 use crate::time::{Time, ms};
 
-/// Longer beats than this save little more.
-pub const LONGEST: Duration = ms(5);
+/// The beat of a node with many blocks. A longer one would add too much to the wait.
+const LONG: Duration = ms(5);
+
+/// A long beat lasts for at least so many of its thread's mean waits for a processor, which make it up to so many times as
+/// long. Most of a small block's cost is for each turn, so that is how a machine that is nearly full finds more time.
+const WAITS_IN_A_BEAT: u32 = 8;
+const MOST_STRETCH: u32 = 4;
+
+/// The mean is of about so many waits.
+const WAITS_IN_MIND: u32 = 16;
+
+pub const LONGEST: Duration = LONG.saturating_mul(MOST_STRETCH);
 
 /// The longest beat of a node with few blocks, whose cost follows its bytes and not its wake-ups.
 pub const SHORT: Duration = Duration::from_micros(1500);
@@ -19,7 +29,7 @@ pub const SHORT: Duration = Duration::from_micros(1500);
 /// Under a load that needs several threads, wake-ups cost little beside the work. A short beat then has this many turns.
 const HEAVY_TURNS: u32 = 3;
 
-/// Each block a second allows this much, so 60 allow [`SHORT`] and 200 allow [`LONGEST`].
+/// Each block a second allows this much, so 60 allow [`SHORT`] and 200 allow [`LONG`].
 const FOR_A_BLOCK_A_SECOND: Duration = Duration::from_micros(25);
 
 const BEATS_IN_A_SLOT: u32 = 10;
@@ -53,7 +63,7 @@ pub fn length(env: &Env, peers: &Peers, blocks_per_second: u32) -> Duration {
 
 fn length_for(slot: Duration, round_trip: Option<Duration>, blocks_per_second: u32) -> Duration {
     let by_distance = round_trip.map_or(SHORT, |it| it / BEATS_IN_A_ROUND_TRIP);
-    let by_blocks = (FOR_A_BLOCK_A_SECOND * blocks_per_second).clamp(SHORT, LONGEST);
+    let by_blocks = (FOR_A_BLOCK_A_SECOND * blocks_per_second).clamp(SHORT, LONG);
     by_blocks.min(by_distance).min(slot / BEATS_IN_A_SLOT)
 }
 
@@ -73,6 +83,7 @@ pub fn under_heavy_load(length: Duration) -> Duration {
 pub struct Beat {
     next_at: Time,
     short_until: Time,
+    mean_wait: Duration,
 }
 
 impl Beat {
@@ -82,9 +93,17 @@ impl Beat {
         self.next_at - began
     }
 
-    /// The `usual` length, or a short one if there has lately been a reason.
+    /// The `usual` length, or a short one if there has lately been a reason, or a stretched one if processors are scarce.
     pub fn length(&self, now: Time, usual: Duration) -> Duration {
-        if now < self.short_until { usual.min(SHORT) } else { usual }
+        match now >= self.short_until && is_long(usual) {
+            true => (self.mean_wait * WAITS_IN_A_BEAT).clamp(usual, usual * MOST_STRETCH),
+            false => usual.min(SHORT),
+        }
+    }
+
+    /// Notes how `late` after the end of a rest the thread has got a processor. One stall does not stretch the beat.
+    pub fn note_waking(&mut self, late: Duration) {
+        self.mean_wait = (self.mean_wait * (WAITS_IN_MIND - 1) + late.min(LONG)) / WAITS_IN_MIND;
     }
 
     /// Keeps beats short for a while, because packets are coming for which a client waits, such as votes.
@@ -95,9 +114,13 @@ impl Beat {
     /// Notes the `share` of the socket's room that a turn has found taken.
     pub fn note_socket(&mut self, now: Time, share: f64) {
         // Short beats must be judged by what long ones would find.
-        let growth = if now < self.short_until { LONGEST.div_duration_f64(SHORT) } else { 1.0 };
+        let growth = if now < self.short_until { LONG.div_duration_f64(SHORT) } else { 1.0 };
         if share * growth > FULLEST_SOCKET {
-            self.keep_short(now);
+            // Short beats cost the most, so a stretched one only goes back to the usual length.
+            if self.length(now, LONG) <= LONG {
+                self.keep_short(now);
+            }
+            self.mean_wait = Duration::ZERO;
         }
     }
 }
@@ -138,7 +161,7 @@ mod tests {
     #[test]
     fn the_beat_is_long_only_for_many_blocks_across_oceans_in_slots_that_bear_it() {
         let (ocean, city) = (Some(ms(100)), Some(Duration::from_micros(1200)));
-        assert_eq!(length_for(ms(50), ocean, 320), LONGEST);
+        assert_eq!(length_for(ms(50), ocean, 320), LONG);
         assert_eq!(length_for(ms(50), city, 320), Duration::from_micros(100));
         assert_eq!(length_for(ms(50), None, 320), SHORT);
         assert_eq!(length_for(ms(50), ocean, 20), SHORT);
@@ -149,12 +172,26 @@ mod tests {
     fn beats_stay_short_for_as_long_as_long_ones_would_fill_the_socket() {
         let mut beat = Beat::default();
         beat.note_socket(START, 0.3);
-        assert_eq!(beat.length(START, LONGEST), LONGEST);
+        assert_eq!(beat.length(START, LONG), LONG);
         beat.note_socket(START, 0.5);
         let later = START + SHORT_FOR / 2;
         beat.note_socket(later, 0.15);
-        assert_eq!(beat.length(START + SHORT_FOR, LONGEST), SHORT);
+        assert_eq!(beat.length(START + SHORT_FOR, LONG), SHORT);
         beat.note_socket(START + SHORT_FOR, 0.1);
-        assert_eq!(beat.length(later + SHORT_FOR, LONGEST), LONGEST);
+        assert_eq!(beat.length(later + SHORT_FOR, LONG), LONG);
+    }
+
+    #[test]
+    fn a_long_beat_stretches_with_lasting_waits_for_a_processor_as_far_as_the_socket_allows() {
+        let mut beat = Beat::default();
+        beat.note_waking(ms(1000));
+        assert_eq!(beat.length(START, LONG), LONG);
+        let mut after = |late| {
+            (0..200).for_each(|_| beat.note_waking(late));
+            [LONG, SHORT].map(|usual| (beat.length(START, usual).as_secs_f64() * 1e3).round())
+        };
+        assert_eq!([after(ms(1)), after(ms(0)), after(ms(30))], [[8., 2.], [5., 2.], [20., 2.]]);
+        beat.note_socket(START, 0.5);
+        assert_eq!(beat.length(START, LONG), LONG);
     }
 }

@@ -79,6 +79,9 @@ impl Rests {
             if !is_whole {
                 return;
             }
+            self.beat.note_waking(began.elapsed().saturating_sub(length));
+        } else if let Some(overrun) = began.elapsed().checked_sub(beat) {
+            self.beat.note_waking(overrun);
         }
         if length == rest && !must_poll {
             let timer = timer.min(urgent).min((core.host.hook_deadline() - now).max(beat));
