@@ -6,7 +6,7 @@ use kestrel_broadcast::Broadcast;
 use kestrel_broadcast::leader::errors::PublishError;
 use kestrel_link::Link;
 use kestrel_link::time::{Time, ms};
-use kestrel_shred::BlockRef;
+use kestrel_shred::{BlockRef, Slot};
 use strum::VariantArray;
 
 use crate::io::action::Event;
@@ -38,7 +38,7 @@ impl Ledger {
             }
         }
         if now >= broadcast.sweep_at() {
-            self.pin_slots(broadcast);
+            self.pin_slots(link, broadcast);
         }
         broadcast.note_bytes_above(self.write_queue.queued_bytes());
     }
@@ -78,13 +78,17 @@ impl Ledger {
     }
 
     /// Keeps a slot in memory while it is fetched again, and while the store has yet to take one of its sets or blocks.
-    fn pin_slots(&self, broadcast: &mut Broadcast) {
-        let assembly = &broadcast.ingest.assembly;
-        let fetched = assembly
-            .slots()
-            .filter(|&it| self.wants.is_refetching(it) || self.write_queue.bulk.has(it));
-        let written = assembly.blocks_being_written(.., |block| self.forks.lacks(block));
-        broadcast.pin(fetched.chain(written.map(|info| info.block.slot)).collect());
+    /// The sweep that follows keeps the live slots in any case.
+    fn pin_slots(&self, link: &Link, broadcast: &mut Broadcast) {
+        let (env, assembly) = (&link.env, &broadcast.ingest.assembly);
+        let is_needed = |&slot: &Slot| {
+            let mut written = assembly.blocks_being_written(slot..=slot, |it| self.forks.lacks(it));
+            self.wants.is_refetching(slot)
+                || self.write_queue.bulk.has(slot)
+                || written.next().is_some()
+        };
+        let over = assembly.slots().filter(|&it| !env.schedule().live(it).contains(&env.now));
+        broadcast.pin(over.filter(is_needed).collect());
     }
 
     /// Tells the publisher if a block that this node sent is neither on its disk nor on the way there. Only
