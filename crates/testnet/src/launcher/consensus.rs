@@ -141,6 +141,8 @@ impl SeenEvents {
 pub(super) struct Consensus {
     run: Arc<Run>,
     node: usize,
+    /// The script takes a pass over all its slots to tell.
+    must_catch_up: bool,
     calls: Client,
     /// Reads have their own connection and threads, so that no event waits behind a block's bytes.
     reads: Client,
@@ -154,7 +156,14 @@ impl Consensus {
         let calls = Client::connect(&target).await?;
         let reads = run.readers.spawn(async move { Client::connect(&target).await });
         let reads = reads.await.map_err(|error| Status::cancelled(error.to_string()))??;
-        Ok(Self { run: run.clone(), node, calls, reads, last_root: Arc::default() })
+        Ok(Self {
+            run: run.clone(),
+            node,
+            must_catch_up: run.script.must_catch_up(node),
+            calls,
+            reads,
+            last_root: Arc::default(),
+        })
     }
 
     /// Gives the process its floor.
@@ -324,7 +333,7 @@ impl Consensus {
         };
         completed > script.span_of(block.slot).until + LATE
             && script.on_chain(block)
-            && script.must_catch_up(self.node)
+            && self.must_catch_up
             && !script.faults_of(self.node).any(will_lose)
     }
 
