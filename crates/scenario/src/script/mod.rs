@@ -215,6 +215,14 @@ impl Script {
         self.lanes().iter().map(|lane| self.root_at(at, lane)).collect()
     }
 
+    /// Whether a tip of `cut` descends from a block of `slot`. The script knows such a tip's id ahead, but no real
+    /// consensus has it before that block is signed, and the block's leader would take it for mistyped (T3).
+    pub fn builds_on(&self, cut: &[Option<BlockRef>], slot: Slot) -> bool {
+        let tip = cut[usize::from(self.lanes().lane_of(slot).0)];
+        tip.is_some_and(|it| it.slot > slot)
+            && self.slot(slot).is_some_and(|it| self.on_chain(it.block()))
+    }
+
     /// The earliest time at which the run may end. By then the nodes have had time to answer every
     /// slot and root, and every fault that ends at all has ended. After that, the run ends as soon
     /// as every node that [must catch up](Self::must_catch_up) holds the [`chain`](Self::chain).

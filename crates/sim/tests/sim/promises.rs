@@ -220,7 +220,6 @@ fn the_promises_hold_in_the_random_scenarios_that_once_failed() {
 
 // Bug 2230.
 #[test]
-#[should_panic(expected = "refused the root")]
 fn the_script_names_no_root_before_its_ancestors_are_signed() {
     let failures = explore(880707..880708, NonZeroUsize::MIN, |_| {});
     assert_eq!(Vec::from_iter(failures.iter().map(|it| it.findings[0].to_string())), [""; 0]);

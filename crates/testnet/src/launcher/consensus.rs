@@ -4,7 +4,7 @@
 //! This client timestamps events as they arrive, and hashes the bytes that it reads back. No
 //! verdict depends on the node's own clock or hashes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::error::Error;
 use std::sync::Arc;
 use std::time::Duration;
@@ -148,6 +148,8 @@ pub(super) struct Consensus {
     reads: Client,
     /// A call with `last` holds this until it is answered, since it would take back a root that overtook it.
     last_root: Arc<RwLock<()>>,
+    /// The slots of the node's own blocks that may not be signed yet. A root that builds on one waits.
+    publishing: watch::Sender<BTreeSet<Slot>>,
 }
 
 impl Consensus {
@@ -163,6 +165,7 @@ impl Consensus {
             calls,
             reads,
             last_root: Arc::default(),
+            publishing: Default::default(),
         })
     }
 
@@ -174,8 +177,16 @@ impl Consensus {
     }
 
     /// Hands the leader its block, in the pieces and at the times that the script gives.
-    pub async fn publish(self, slot: Slot) {
-        let Self { run, node, calls, .. } = &self;
+    pub fn publish(self, slot: Slot) -> impl Future<Output = ()> {
+        self.publishing.send_modify(|it| _ = it.insert(slot));
+        async move {
+            self.hand_over(slot).await;
+            self.publishing.send_modify(|it| _ = it.remove(&slot));
+        }
+    }
+
+    async fn hand_over(&self, slot: Slot) {
+        let Self { run, node, calls, .. } = self;
         let scripted = run.script.slot(slot).expect("cues come from the plan");
         run.note(
             *node,
@@ -217,6 +228,9 @@ impl Consensus {
             // as lagging.
             let ids = Vec::from_iter(cut.iter().map(|tip| tip.map(|it| it.id)));
             drop(self.last_root.read().await);
+            let is_signed =
+                |own: &BTreeSet<_>| !own.iter().any(|&it| self.run.script.builds_on(&cut, it));
+            drop(self.publishing.subscribe().wait_for(is_signed).await);
             let refusal = self.calls.set_cut(&ids).await.err();
             if let Some(refusal) = refusal.filter(|it| it.code() == Code::FailedPrecondition) {
                 for root in cut.into_iter().flatten() {
