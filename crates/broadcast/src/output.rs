@@ -5,7 +5,8 @@ use std::sync::Arc;
 use kestrel_link::Change;
 use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::wire::message::Message;
-use kestrel_link::wire::packet::{Packet, Route};
+use kestrel_link::wire::packet::Packet;
+use kestrel_plane::Received;
 use kestrel_shred::{
     BlockInfo, BlockRef, CodedSet, EquivocationProof, Half, Shred, SignRequest, SignedHeader, Slot,
 };
@@ -63,17 +64,8 @@ pub enum Output {
     Message(ValidatorIndex, Message),
     /// An authentic packet from a guest, which counts only if it is [offered](crate::Broadcast::offer).
     FromGuest(ValidatorIndex, Packet),
-    /// A verified whole shred has reached a node that follows upstreams.
-    Received {
-        /// Who sent it.
-        from: ValidatorIndex,
-        /// The way that it came.
-        route: Route,
-        /// The shred.
-        shred: Shred,
-        /// Whether its set had a use for it.
-        is_useful: bool,
-    },
+    /// Verified whole shreds have reached a node that follows upstreams.
+    Received(Received),
     /// The broadcast has followed this change, and the layers above it must too.
     Link(Change),
 }

@@ -3,7 +3,7 @@
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
-use kestrel_broadcast::Broadcast;
+use kestrel_broadcast::{Broadcast, Received};
 use kestrel_link::Link;
 use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::counters::Counter;
@@ -13,7 +13,7 @@ use kestrel_link::time::Time;
 use kestrel_link::wire::greeting::Greeting;
 use kestrel_link::wire::message::{Flow, Message, Request};
 use kestrel_link::wire::packet::{Body, Packet, Route};
-use kestrel_shred::{CodedSet, PublicKey, Shred, Slot};
+use kestrel_shred::{CodedSet, PublicKey, Slot};
 
 use crate::Follow;
 use crate::reception::Source;
@@ -103,27 +103,22 @@ impl Follow {
         }
     }
 
-    /// Notes a verified whole shred at a follower, and whether its set had a use for it.
-    pub fn note_reception(
-        &mut self,
-        link: &mut Link,
-        from: ValidatorIndex,
-        route: Route,
-        shred: &Shred,
-        is_useful: bool,
-    ) {
-        let (upstreams, header) = (&mut self.upstreams, shred.signed_header());
+    /// Notes verified whole shreds at a follower.
+    pub fn note_reception(&mut self, link: &mut Link, broadcast: &Broadcast, received: &Received) {
+        let (upstreams, &Received { from, route, set, indices, useful }) =
+            (&mut self.upstreams, received);
         let Some(is_from_feeder) = upstreams.feeder().map(|feeder| feeder == from) else { return };
         if is_from_feeder && route == Route::Feed {
-            upstreams.reception.note_fed(&link.env, header, shred.index());
+            upstreams.reception.note_fed(&link.env, (set.slot, set.number), indices);
         }
-        if is_useful {
+        // A feeder is not judged by a block whose feed this node has itself dropped.
+        if useful > 0 && broadcast.ingest.feed_dropped_at(set.slot).is_none() {
             let source = match route {
                 _ if !is_from_feeder => Source::Other(from),
                 Route::Feed => Source::Feed,
                 _ => Source::RepairByFeeder(from),
             };
-            upstreams.note_useful(&link.env, &mut link.out, header.slot, source);
+            upstreams.note_useful(&link.env, &mut link.out, set.slot, (source, useful as u32));
         }
     }
 

@@ -10,7 +10,7 @@ use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::env::Env;
 use kestrel_link::time::{Time, ms};
 use kestrel_link::wire::shred_bitmap::ShredBitmap;
-use kestrel_shred::{Header, Slot};
+use kestrel_shred::Slot;
 
 /// A set's shreds are counted for this long after the first, since they may be reordered or held up.
 const COUNTING_TIME: Duration = ms(300);
@@ -60,7 +60,6 @@ impl Source {
 struct Arrivals {
     since: Time,
     indices: ShredBitmap,
-    highest: u8,
 }
 
 /// Where a slot's useful shreds came from.
@@ -130,19 +129,23 @@ impl Reception {
         self.sources.clear();
     }
 
-    /// Notes a verified shred that the feeder has pushed, whether or not it was needed.
-    pub(crate) fn note_fed(&mut self, env: &Env, header: &Header, index: u8) {
-        let (now, slot) = (env.now, header.slot);
+    /// Notes verified shreds of a set that the feeder has pushed, whether or not they were needed.
+    pub(crate) fn note_fed(
+        &mut self,
+        env: &Env,
+        (slot, number): (Slot, u16),
+        indices: ShredBitmap,
+    ) {
+        let now = env.now;
         self.is_on_trial = false;
         if !env.schedule().live(slot).contains(&now) {
             return;
         }
-        let arrivals = self.counting.entry((slot, header.number)).or_insert_with(|| {
-            self.leading.push_back((now, slot, header.number));
-            Arrivals { since: now, indices: ShredBitmap::default(), highest: 0 }
+        let arrivals = self.counting.entry((slot, number)).or_insert_with(|| {
+            self.leading.push_back((now, slot, number));
+            Arrivals { since: now, indices: ShredBitmap::default() }
         });
-        arrivals.indices.insert(index);
-        arrivals.highest = arrivals.highest.max(index);
+        arrivals.indices.0.iter_mut().zip(indices.0).for_each(|(all, more)| *all |= more);
     }
 
     /// Notes the tip with which an upstream has answered a poll that was sent `at` that time.
@@ -161,10 +164,15 @@ impl Reception {
         tips.any(|&(.., tip)| tip.map_or(env.lanes().is_one(), is_before))
     }
 
-    /// Notes that a shred of `slot` was needed, and who sent it. Returns whether that
+    /// Notes that so many `shreds` of `slot` were needed, and who sent them. Returns whether that
     /// shows the feeder to withhold: another has just supplied the first of a block that is overdue, or any of a
     /// live one although the feed has had time to begin. A node that is behind comes to the first kind late.
-    pub(crate) fn note_useful(&mut self, env: &Env, slot: Slot, source: Source) -> bool {
+    pub(crate) fn note_useful(
+        &mut self,
+        env: &Env,
+        slot: Slot,
+        (source, shreds): (Source, u32),
+    ) -> bool {
         let (now, schedule, other) = (env.now, env.schedule(), source.other());
         let is_live = schedule.live(slot).contains(&now);
         let begins_by =
@@ -186,9 +194,9 @@ impl Reception {
         let is_overdue = is_live && now >= due.min(schedule.end(slot) + WAVES_END_AFTER);
         let sources = self.sources.entry(slot);
         let sources = sources.or_insert(Sources { since: now, feeder: 0, repaired: 0, others: 0 });
-        sources.repaired += u32::from(is_missed);
-        *if other.is_none() { &mut sources.feeder } else { &mut sources.others } += 1;
-        is_overdue && (sources.feeder, sources.others) == (0, 1)
+        sources.repaired += shreds * u32::from(is_missed);
+        *if other.is_none() { &mut sources.feeder } else { &mut sources.others } += shreds;
+        is_overdue && (sources.feeder, sources.others) == (0, shreds)
     }
 
     /// Judges a block that has just been completed, if it was the feeder's to send. The feeder withholds if others sent most of it. Less is
@@ -278,7 +286,8 @@ impl Reception {
         for (_, set) in self.counting.extract_if(.., |_, set| now >= set.since + COUNTING_TIME) {
             let kept = (DELIVERY_SAMPLES / self.sent).min(1.0);
             self.arrived = kept * self.arrived + (set.indices.count() - 1) as f64;
-            self.sent = kept * self.sent + f64::from(set.highest);
+            let highest = (0..=u8::MAX).rfind(|&it| set.indices.contains(it)).unwrap_or(0);
+            self.sent = kept * self.sent + f64::from(highest);
         }
     }
 

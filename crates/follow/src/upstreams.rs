@@ -429,10 +429,16 @@ impl Upstreams {
         }
     }
 
-    /// Notes that a shred of `slot` was needed, and avoids a feeder that has sent none of an overdue block.
-    pub(crate) fn note_useful(&mut self, env: &Env, out: &mut Outputs, slot: Slot, source: Source) {
+    /// Notes that so many shreds of `slot` were needed, and avoids a feeder that has sent none of an overdue block.
+    pub(crate) fn note_useful(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        slot: Slot,
+        (source, shreds): (Source, u32),
+    ) {
         self.supplier = source.other().or(self.supplier);
-        if self.reception.note_useful(env, slot, source) {
+        if self.reception.note_useful(env, slot, (source, shreds)) {
             self.avoid_feeder(env, out, slot);
         }
     }

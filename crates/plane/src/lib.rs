@@ -13,6 +13,7 @@
 //! | `tree`, `relay` | who relays which shred to whom under a relay map, and sending it on |
 //! | `stripes` | both of those where there are no relay maps |
 //! | `parked`, `unvetted` | packets that wait for their relay map, or for their set |
+//! | `answers` | which answers to requests need not pass the core, and their sums |
 //! | `sets` | the sets that are being gathered |
 //! | `partial_set` | the shreds of one set, until it is rebuilt |
 //! | `slabs` | the bound on the memory into which their payloads are copied |
@@ -20,6 +21,7 @@
 
 #![allow(missing_docs, reason = "most items are public only for the core")]
 
+mod answers;
 pub mod leading;
 mod parked;
 mod partial_set;
@@ -36,6 +38,7 @@ pub mod tree;
 mod unvetted;
 mod view;
 
+pub use answers::Received;
 pub use remote::{Delivery, MOST_LATENESS, Remote, Reports};
 pub use router::Notice;
 pub use seam::{

@@ -23,6 +23,7 @@ use kestrel_shred::{
     CodedSet, EncodedSet, Header, SetId, Shred, SignedHeader, Slot, VerifiedHeader, VerifiedShred,
 };
 
+use crate::answers::Received;
 use crate::leading::Ticket;
 use crate::router::Notice;
 use crate::view::View;
@@ -160,7 +161,7 @@ pub struct Handover {
 
 /// Why a shard hands the core a packet.
 pub enum Referral {
-    /// It is from a guest, who may have no right to send it.
+    /// It is from a guest, and is no upstream's feed or answer. The guest may have no right to send it.
     Guest,
     /// It is of a slot that [awaits its opening](awaited_slot).
     Unopened,
@@ -169,7 +170,7 @@ pub enum Referral {
     Tail(Slot),
     /// It is a shred of another shard's set.
     Stray,
-    /// It is a message, evidence, an answer to a request, or a shred of an unknown set that only the core may let in.
+    /// It is a message, evidence, an answer that is not expected, or a shred of an unknown set that only the core may let in.
     Other,
 }
 
@@ -186,7 +187,7 @@ pub struct Loan {
 
 /// What a shard tells the core. The shreds of waves and pushes make a few of these for each set, and none for each packet.
 pub enum Report {
-    /// A member has sent a shred of an unknown set, whose signature is about to be checked. It may prove a conflict.
+    /// A peer has sent a shred of an unknown set, whose signature is about to be checked. It may prove a conflict.
     Unknown(ValidatorIndex, Shred),
     /// The shard has let a set in by itself, with this shred.
     Seen(Route, VerifiedShred),
@@ -208,13 +209,8 @@ pub enum Report {
     Coded(Ticket, Box<EncodedSet>),
 
     Referred(Referral, Handover),
-    /// What has become of an answer to a request, or of any whole shred at a node that follows upstreams.
-    Received {
-        from: ValidatorIndex,
-        route: Route,
-        shred: Shred,
-        is_useful: bool,
-    },
+    /// What has become of answers to a request, or of any whole shreds at a node that follows upstreams.
+    Received(Received),
     /// The verified shreds for an [`Order::Lend`]; `None` if the set is no longer short.
     Lent(Loan, Option<Vec<Shred>>),
 }
@@ -223,7 +219,9 @@ impl Report {
     /// The peer whose packet it passes on or answers, if it does.
     pub fn peer(&self) -> Option<ValidatorIndex> {
         match self {
-            Self::Referred(_, Handover { from, .. }) | Self::Received { from, .. } => Some(*from),
+            Self::Referred(_, Handover { from, .. })
+            | Self::Received(Received { from, .. })
+            | Self::Unknown(from, _) => Some(*from),
             Self::Lent(loan, _) => Some(loan.asker),
             _ => None,
         }
@@ -249,6 +247,12 @@ pub enum Order {
         set: SetKey,
         /// Whether it is to take only answers to requests.
         only_asked: bool,
+    },
+    /// The core has just asked a peer for this set, so take the answers.
+    Expect {
+        set: SetKey,
+        /// Whether an id from the client leads to it. Only then may an answer let it in.
+        is_named: bool,
     },
     /// Drop a set that was let in by a view which was out of date.
     Refuse(SetKey),

@@ -59,6 +59,12 @@ struct Options {
     /// The link that each validator declares, by which leaders and servers pace themselves.
     #[arg(long, default_value_t = 0)]
     link_mbit: u32,
+    /// The most bytes in a datagram. The default is what an MTU of 1,500 allows.
+    #[arg(long, default_value_t = 1452)]
+    datagram_bytes: usize,
+    /// The shards of each node, if it is not to choose.
+    #[arg(long)]
+    shards: Option<usize>,
     /// Also print each node's counters.
     #[arg(long)]
     counters: bool,

@@ -3,6 +3,7 @@
 use std::net::UdpSocket;
 use std::time::{Duration, UNIX_EPOCH};
 
+use kestrel_node::protocol::Width;
 use kestrel_node::{
     BlockReader, Bytes, Cluster, ClusterId, Config, Lanes, Node, ScheduleKind, SecretKey, Slot,
     Validator, ValidatorFile,
@@ -51,7 +52,11 @@ impl Network {
     }
 
     pub fn config(&self, index: u8) -> Config {
-        Config::new(self.cluster.clone(), key(index), self.folder.path().join(index.to_string()))
+        let folder = self.folder.path().join(index.to_string());
+        let mut config = Config::new(self.cluster.clone(), key(index), folder);
+        config.max_datagram_bytes = self.options.datagram_bytes;
+        config.shards = self.options.shards.and_then(Width::new);
+        config
     }
 
     /// The peer that leads `place`.

@@ -1,4 +1,4 @@
-//! The packets that a shard cannot settle: messages, evidence, answers to requests, whatever comes from a guest or before its
+//! The packets that a shard cannot settle: messages, evidence, answers that it does not expect, most of what comes from a guest, whatever comes before its
 //! slot is opened, and shreds of new sets that are in any way unusual. Those that are to be used go back to the shard.
 
 use std::collections::BTreeSet;
@@ -12,7 +12,7 @@ use kestrel_link::io::outcome::{Accepted, DropReason};
 use kestrel_link::wire::message::Message;
 use kestrel_link::wire::packet::{Body, Packet, Route};
 use kestrel_plane::{Handover, Order, Referral, awaited_slot};
-use kestrel_shred::{Shred, Slot, VerifiedShred};
+use kestrel_shred::{Shred, SignedHeader, Slot, VerifiedShred};
 
 use crate::broadcast::Broadcast;
 use crate::fetch::MAX_VERSIONS;
@@ -203,24 +203,36 @@ impl Broadcast {
         let has_rival = self.look_for_conflict(link, from, &shred.clone().into());
         if !trust.is_named() && link.env.now < link.env.schedule().live(slot).start {
             return Err(DropReason::Early);
-        } else if !trust.admits(&link.env, header) {
-            return Err(link.env.signer(slot).err().unwrap_or(DropReason::NotLeader));
         }
-        let versions = self.ingest.assembly.versions(slot, header.number);
-        let is_fetched = self.fetcher.is_fetching(header) && versions < MAX_VERSIONS;
-        let is_expected = trust.is_named() || is_fetched || self.fetcher.needs(header, versions);
-        let standing = Standing {
-            is_within_rule: trust.is_within_rule(&link.env, header),
-            is_expected,
-            is_slot_stored: self.held.may_have_one_by(slot, header.signer),
-            has_rival,
-        };
-        self.ingest.check_new_set(&link.env, header, standing)?;
+        self.check_standing(&link.env, header, has_rival)?;
         let verified = link.signatures.verify_header(&link.env, &mut link.out, from, header)?;
         if !trust.is_named() {
             self.ingest.ration_gaps(&link.env, slot)?;
         }
         Ok(verified.admit(shred.clone()).expect("the header is the shred's own"))
+    }
+
+    /// Whether the unknown set of `header` may enter, if its signature is good (I2).
+    pub(super) fn check_standing(
+        &self,
+        env: &Env,
+        header: &SignedHeader,
+        has_rival: Result<bool, DropReason>,
+    ) -> Result<(), DropReason> {
+        let (slot, trust) = (header.slot, self.fetcher.trust(header.id()));
+        if !trust.admits(env, header) {
+            return Err(env.signer(slot).err().unwrap_or(DropReason::NotLeader));
+        }
+        let versions = self.ingest.assembly.versions(slot, header.number);
+        let is_fetched = self.fetcher.is_fetching(header) && versions < MAX_VERSIONS;
+        let is_expected = trust.is_named() || is_fetched || self.fetcher.needs(header, versions);
+        let standing = Standing {
+            is_within_rule: trust.is_within_rule(env, header),
+            is_expected,
+            is_slot_stored: self.held.may_have_one_by(slot, header.signer),
+            has_rival,
+        };
+        self.ingest.check_new_set(env, header, standing)
     }
 }
 

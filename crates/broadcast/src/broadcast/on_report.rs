@@ -10,8 +10,6 @@ use kestrel_plane::{Order, Report, SetKey, is_fed};
 use kestrel_shred::{CodedSet, Shred, SignedHeader, VerifiedShred};
 
 use crate::broadcast::Broadcast;
-use crate::fetch::Trust;
-use crate::ingest::Standing;
 use crate::output::Output;
 
 impl Broadcast {
@@ -31,12 +29,12 @@ impl Broadcast {
             }
             Report::Coded(ticket, set) => self.leader.handle_coded(env.now, ticket, *set),
             Report::Referred(why, came) => self.handle_referred(link, why, came),
-            Report::Received { from, route, shred, is_useful } => {
-                if route == Route::Repair && is_useful {
-                    self.fetcher.got_shred(env, out, from, shred.signed_header());
+            Report::Received(received) => {
+                if received.route == Route::Repair && received.useful > 0 {
+                    self.fetcher.got_shreds(env, out, &received);
                 }
                 if out.is_following() {
-                    self.outputs.push_back(Output::Received { from, route, shred, is_useful });
+                    self.outputs.push_back(Output::Received(received));
                 }
             }
             Report::Lent(loan, shreds) => self.handle_lent(link, loan, shreds),
@@ -50,15 +48,9 @@ impl Broadcast {
         if self.ingest.assembly.header_of(shred).is_some() {
             return;
         }
-        let standing = Standing {
-            is_within_rule: Trust::Hearsay.is_within_rule(env, header),
-            is_expected: false,
-            is_slot_stored: self.held.may_have_one_by(header.slot, header.signer),
-            has_rival: Ok(false),
-        };
-        if Trust::Hearsay.admits(env, header)
-            && self.ingest.check_new_set(env, header, standing).is_ok()
-            && self.ingest.ration_gaps(env, header.slot).is_ok()
+        let trust = self.fetcher.trust(header.id());
+        if self.check_standing(env, header, Ok(false)).is_ok()
+            && (trust.is_named() || self.ingest.ration_gaps(env, header.slot).is_ok())
         {
             self.enter_set(link, route, shred);
         } else {

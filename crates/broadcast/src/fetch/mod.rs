@@ -30,6 +30,7 @@ use kestrel_link::io::outcome::DropReason;
 use kestrel_link::io::outputs::Outputs;
 use kestrel_link::time::{Time, ms};
 use kestrel_link::wire::nonce::Nonce;
+use kestrel_plane::{Order, Received, SetKey};
 use kestrel_shred::{BlockRef, Header, SetId, SignedHeader, Slot};
 
 use self::catalogue::{Catalogue, Step};
@@ -160,16 +161,17 @@ impl Fetcher {
         self.wake_at.max(self.rests_until)
     }
 
-    /// Runs one round: finds what is lacking, most important first, and sends the requests that are due.
-    pub fn tick(&mut self, env: &Env, out: &mut Outputs, assembly: &Assembly) {
+    /// Runs one round: finds what is lacking, most important first, and sends the requests that are due. Returns the orders
+    /// by which the shards expect the answers.
+    pub fn tick(&mut self, env: &Env, out: &mut Outputs, assembly: &Assembly) -> Vec<Order> {
         self.wake_at = self.plan.renew_at.take().unwrap_or(Time::NEVER);
         if !env.cluster.settings().repair {
-            return;
+            return Vec::new();
         }
         self.requests.sweep(env.now);
         let timing = Timing { env, assembly, feed: &self.feed, is_following: out.is_following() };
         let round = Round::new(timing, out, &self.plan, &self.catalogue, &mut self.requests);
-        let Summary { wake_at, named, visited } = round.run();
+        let Summary { wake_at, named, visited, orders } = round.run();
         self.requests.pace.end_round();
         self.wake_at = self.wake_at.min(wake_at).max(env.now + ROUND_DELAY);
         self.latest_round = env.now;
@@ -179,6 +181,7 @@ impl Fetcher {
         let before = std::mem::replace(&mut self.named, named);
         let newly_named = self.named.iter().filter(|&(set, it)| before.get(set) < Some(it));
         self.newly_named = newly_named.map(|(&set, _)| set).collect();
+        orders
     }
 
     /// How an id from the client vouches for this unseen set. It is [`Trust::Hearsay`] if none does.
@@ -234,21 +237,16 @@ impl Fetcher {
         self.requests.got_known_tail(env, from, slot)
     }
 
-    /// Notes a useful shred that `from` sent in answer to a request.
-    pub fn got_shred(
-        &mut self,
-        env: &Env,
-        out: &Outputs,
-        from: ValidatorIndex,
-        header: &SignedHeader,
-    ) {
+    /// Notes useful shreds that a peer sent in answer to a request.
+    pub fn got_shreds(&mut self, env: &Env, out: &Outputs, received: &Received) {
+        let &Received { from, set: SetKey { slot, id, .. }, useful, .. } = received;
         if !out.is_usual(env, from) {
             self.requests.search.note_source(env.now, from);
         }
-        match self.requests.got(env, from, RequestKey::Shreds(header.slot, header.id())) {
+        match self.requests.got(env, from, RequestKey::Shreds(slot, id), useful) {
             Some(due) => self.wake_at = self.wake_at.min(due),
             None => {
-                self.requests.got(env, from, RequestKey::Tail(header.slot));
+                self.requests.got(env, from, RequestKey::Tail(slot), useful);
                 self.schedule_round(env.now);
             }
         }
@@ -277,7 +275,7 @@ impl Fetcher {
         let key =
             self.requests.asked(from, nonce).filter(|key| matches!(key, RequestKey::Headers(..)));
         match key {
-            Some(key) => _ = self.requests.got(env, from, key),
+            Some(key) => _ = self.requests.got(env, from, key, 1),
             None if self.is_lacking(headers.first()) => {}
             None => return Err(DropReason::Unsolicited),
         }

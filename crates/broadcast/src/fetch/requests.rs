@@ -458,9 +458,15 @@ impl Requests {
         }
     }
 
-    /// Notes one packet of an answer. Returns when to try again, or `None` if the request is not
+    /// Notes so many `packets` of an answer. Returns when to try again, or `None` if the request is not
     /// open.
-    pub(super) fn got(&mut self, env: &Env, from: ValidatorIndex, key: RequestKey) -> Option<Time> {
+    pub(super) fn got(
+        &mut self,
+        env: &Env,
+        from: ValidatorIndex,
+        key: RequestKey,
+        packets: usize,
+    ) -> Option<Time> {
         let attempt = self.attempts.get_mut(&key)?;
         if let Some(at) = attempt.awaited.iter().position(|&peer| peer == from) {
             attempt.awaited.swap_remove(at);
@@ -468,7 +474,7 @@ impl Requests {
             self.answers_in_a_row += 1;
         }
         if attempt.asked.contains(&from) {
-            attempt.packets_got += 1;
+            attempt.packets_got += packets;
             let slot = key.slot();
             if attempt.refusals > 0 || self.holder.is_some_and(|holder| holder.slot == slot) {
                 self.holder = Some(Holder { slot, peer: from, gave_at: env.now });

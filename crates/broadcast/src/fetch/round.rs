@@ -19,6 +19,7 @@ use kestrel_link::io::outputs::Outputs;
 use kestrel_link::time::{Time, ms};
 use kestrel_link::wire::message::Request;
 use kestrel_link::wire::shred_bitmap::ShredBitmap;
+use kestrel_plane::{Order, SetKey};
 use kestrel_shred::{Header, SetId, Slot};
 
 use crate::fetch::catalogue::{Catalogue, Step, steps_per_round};
@@ -78,6 +79,8 @@ pub(super) struct Summary {
     /// The unseen sets that the client's ids lead to.
     pub(super) named: BTreeMap<SetId, Trust>,
     pub(super) visited: usize,
+    /// One for each set that has been asked for.
+    pub(super) orders: Vec<Order>,
 }
 
 pub(super) struct Round<'a> {
@@ -90,6 +93,7 @@ pub(super) struct Round<'a> {
     requests: &'a mut Requests,
     /// The unseen sets that were reached from an id of the client's.
     named: BTreeMap<SetId, Trust>,
+    orders: Vec<Order>,
     /// How many more sets may be requested, and how many more may be visited.
     window: usize,
     steps: usize,
@@ -123,6 +127,7 @@ impl<'a> Round<'a> {
             catalogue,
             requests,
             named: BTreeMap::new(),
+            orders: Vec::new(),
             window: WINDOW / 2,
             steps: steps_per_round(timing.env),
             visited: plan.wants.len(),
@@ -154,7 +159,12 @@ impl<'a> Round<'a> {
             self.unnamed();
         }
         last_in_line.for_each(|want| self.block(want));
-        Summary { wake_at: self.wake_at, named: self.named, visited: self.visited }
+        Summary {
+            wake_at: self.wake_at,
+            named: self.named,
+            visited: self.visited,
+            orders: self.orders,
+        }
     }
 
     /// The live pace is only for a block that `is_real`: the client needs it, or some of it has come. Otherwise empty
@@ -459,8 +469,12 @@ impl<'a> Round<'a> {
         let enough = self.requests.allow_for_loss(lacking);
         let count = enough.min(header.shape.total() - have).min(u8::MAX.into()) as u8;
         let key = RequestKey::Shreds(slot, set);
-
+        let sent_at = self.requests.sent_at(key);
         self.pursue(key, terms, Request::Shreds { slot, set, held, count });
+        if self.requests.sent_at(key) != sent_at {
+            let set = SetKey { slot, number: header.number, id: set };
+            self.orders.push(Order::Expect { set, is_named: terms.trust.is_named() });
+        }
         // A set that nobody seems to have does not count against the window, or it could block the
         // sets behind it.
         if have > 0 || self.requests.is_awaited(key) {

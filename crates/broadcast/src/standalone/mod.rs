@@ -406,7 +406,7 @@ impl Standalone {
                 Output::ShownExpired(_)
                 | Output::Signed(_)
                 | Output::Retired(_)
-                | Output::Received { .. }
+                | Output::Received(_)
                 | Output::Link(_) => {}
             }
         }

@@ -48,7 +48,7 @@ impl Ledger {
             Output::Retired(block) => self.fail_unless_stored(link, broadcast, block, now),
             Output::Failed(slot, why) => self.out.emit(Event::PublishFailed(slot, why)),
             Output::Asked(asked) => self.out.query(asked.into()),
-            Output::Message(..) | Output::FromGuest(..) | Output::Received { .. } => {}
+            Output::Message(..) | Output::FromGuest(..) | Output::Received(_) => {}
             Output::Link(Change::EpochBegan) => self.update_readiness(link),
             Output::Link(Change::PeerForgotten(peer)) => {
                 self.witnesses.unchecked.forget_peer(peer);

@@ -19,7 +19,8 @@ pub trait Port {
     /// Has the core act on all that the unpacker has found.
     fn take_notices(&mut self, env: &Env);
     fn rng(&mut self) -> &mut fastrand::Rng;
-    fn is_following(&self) -> bool;
+    /// The peers that this node asks in place of the members, while it follows.
+    fn upstreams(&self) -> Option<&[ValidatorIndex]>;
 
     fn link_rate(&self, env: &Env) -> Rate;
     fn link_busy_until(&mut self, env: &Env, priority: Priority) -> Option<Time>;
@@ -30,6 +31,14 @@ pub trait Port {
     /// Notes that `from` has just been in touch.
     fn note_heard(&mut self, env: &Env, from: ValidatorIndex);
     fn count_many(&mut self, counter: Counter, amount: usize);
+
+    fn is_following(&self) -> bool {
+        self.upstreams().is_some()
+    }
+
+    fn is_upstream(&self, peer: ValidatorIndex) -> bool {
+        self.upstreams().is_some_and(|it| it.contains(&peer))
+    }
 
     fn count(&mut self, counter: Counter) {
         self.count_many(counter, 1);
@@ -60,8 +69,8 @@ impl Port for Outputs {
         &mut self.rng
     }
 
-    fn is_following(&self) -> bool {
-        self.is_following()
+    fn upstreams(&self) -> Option<&[ValidatorIndex]> {
+        self.upstreams.as_deref()
     }
 
     fn link_rate(&self, env: &Env) -> Rate {

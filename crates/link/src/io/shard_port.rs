@@ -31,7 +31,7 @@ pub struct LinkView {
     env: Env,
     auth: Authenticator,
     pacer: Arc<Pacer>,
-    is_following: bool,
+    upstreams: Option<Vec<ValidatorIndex>>,
     link_rate: Rate,
     nothing_spare_until: Option<Time>,
     /// By validator index, for the addresses of that moment.
@@ -58,7 +58,7 @@ impl LinkView {
             env: env.clone(),
             auth: out.authenticator().clone(),
             pacer: out.pacer.clone(),
-            is_following: out.is_following(),
+            upstreams: out.upstreams.clone(),
             link_rate: out.link_rate(env),
             nothing_spare_until: out.has_nothing_spare_until(env),
             paths: (0..).map(ValidatorIndex).zip(out.peers.confirmed_until()).map(path).collect(),
@@ -77,7 +77,7 @@ impl LinkView {
             && (old.me, old.first_known_slot) == (new.me, new.first_known_slot)
             && (old.link_rate, running(old)) == (new.link_rate, running(new))
             && self.auth.has_keys_of(link.authenticator())
-            && self.is_following == link.out.is_following()
+            && self.upstreams == link.out.upstreams
     }
 }
 
@@ -209,8 +209,8 @@ impl Port for ShardPort {
         &mut self.rng
     }
 
-    fn is_following(&self) -> bool {
-        self.view.is_following
+    fn upstreams(&self) -> Option<&[ValidatorIndex]> {
+        self.view.upstreams.as_deref()
     }
 
     fn link_rate(&self, _: &Env) -> Rate {

@@ -23,6 +23,7 @@ use kestrel_link::wire::class::Width;
 use kestrel_link::wire::packet::Route;
 use kestrel_shred::VerifiedShred;
 
+use crate::answers::Answers;
 use crate::parked::{Awaited, Parked, Waiting};
 use crate::router::{self, Notice, Router};
 use crate::seam::{Core, Handover, Loan, Order, Pushed, Report, SetKey};
@@ -47,6 +48,7 @@ pub struct Shard {
     retired: Vec<Box<dyn Router>>,
     sets: Sets,
     parked: Parked,
+    asked: Answers,
     /// A forger gets one check here. Its new sets then go to the core, which has a budget for it.
     signatures: SignatureBudget,
     /// Until when bare shreds are vetted as they arrive.
@@ -113,6 +115,7 @@ impl Shard {
             retired: Vec::new(),
             sets: Sets::default(),
             parked: Parked::default(),
+            asked: Answers::default(),
             signatures: SignatureBudget::default(),
             vets_until: Time(0),
             pushed: Pushed::default(),
@@ -130,6 +133,7 @@ impl Shard {
         turn.catch_up();
         work(&mut turn);
         turn.catch_up();
+        turn.tell_received();
         if turn.core.is_inline() {
             turn.flush();
         }
@@ -150,7 +154,7 @@ impl Shard {
         self.parked.wake_at()
     }
 
-    fn obey(&mut self, order: Order) {
+    fn obey(&mut self, now: Time, order: Order) {
         match order {
             Order::View(view) => {
                 self.router.follow(&view);
@@ -172,7 +176,11 @@ impl Shard {
             }
             Order::Adopt(header) => self.sets.adopt(header),
             Order::Reopen { set, only_asked } => self.sets.reopen(set, only_asked),
-            Order::Refuse(set) => self.sets.remove(set),
+            Order::Expect { set, is_named } => self.asked.expect(now, set.id, is_named),
+            Order::Refuse(set) => {
+                self.asked.close(set.id);
+                self.sets.remove(set);
+            }
             Order::Empty(slot) => self.sets.empty(slot),
             Order::Forget(slot) => self.sets.forget(slot),
             Order::Take(packet, route, shred) => {
@@ -217,6 +225,7 @@ impl Turn<'_> {
         let is_over = |slot| !env.schedule().live(slot).contains(&env.now);
         self.shard.routers().for_each(|it| it.forget(&is_over));
         self.shard.parked.sweep(env.now);
+        self.shard.asked.sweep(env.now);
         self.shard.sets.sweep();
     }
 
@@ -225,8 +234,16 @@ impl Turn<'_> {
     }
 
     fn tell(&mut self, report: Report) {
+        self.tell_received();
         self.core.hear(report);
         self.obey_orders();
+    }
+
+    fn tell_received(&mut self) {
+        if !self.shard.asked.received.is_empty() {
+            self.shard.asked.received.drain(..).for_each(|it| self.core.hear(Report::Received(it)));
+            self.obey_orders();
+        }
     }
 
     fn tell_notice(&mut self, notice: Option<Notice>) {
@@ -236,12 +253,12 @@ impl Turn<'_> {
     }
 
     pub(crate) fn obey(&mut self, order: Order) {
-        self.shard.obey(order);
+        self.shard.obey(self.core.env().now, order);
     }
 
     fn obey_orders(&mut self) {
         while let Some(order) = self.core.poll_order() {
-            self.shard.obey(order);
+            self.obey(order);
         }
     }
 

@@ -47,6 +47,7 @@ impl Turn<'_> {
 
     /// Reports the progress of a set that has just closed, and returns how its shreds came.
     fn report_progress(&mut self, header: &SignedHeader) -> Option<Arrivals> {
+        self.shard.asked.close(header.id());
         let progress = self.shard.sets.take_progress(SetKey::of(header))?;
         self.tell(Report::Progress(progress));
         Some(progress.arrivals)

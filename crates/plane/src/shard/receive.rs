@@ -1,7 +1,7 @@
 //! The way of a datagram, until it is known who sent it and whose business it is.
 //!
 //! Most packets bring a bare shred, or a shred of a set that is already rebuilt, and take a short way
-//! that hashes nothing (`handle_unhashed`). Whatever is not a shred of a wave or of a push goes to the core.
+//! that hashes nothing (`handle_unhashed`). Whatever is not a shred of a wave, a push, a feed or an expected answer goes to the core.
 
 use std::ops::ControlFlow;
 
@@ -146,10 +146,10 @@ impl Turn<'_> {
     fn take_opened(&mut self, opened: ControlFlow<Outcome, ValidatorIndex>, packet: Packet) {
         let outcome = match opened {
             ControlFlow::Break(outcome) => outcome,
-            ControlFlow::Continue(from) if from.is_guest() => {
+            ControlFlow::Continue(from) if from.is_guest() && !self.is_supply(from, &packet) => {
                 self.refer(Referral::Guest, Handover { from, packet, is_counted: true })
             }
-            ControlFlow::Continue(_) if packet.body.flow() == Flow::Feed => {
+            ControlFlow::Continue(from) if !from.is_guest() && packet.body.flow() == Flow::Feed => {
                 Err(DropReason::GuestRefused)
             }
             ControlFlow::Continue(from) => {
@@ -157,6 +157,12 @@ impl Turn<'_> {
             }
         };
         self.finish_packet(outcome);
+    }
+
+    /// Whether a guest's packet is a shred that an upstream feeds or answers (F2).
+    fn is_supply(&mut self, from: ValidatorIndex, packet: &Packet) -> bool {
+        matches!(packet.body, Body::Shred(Route::Feed | Route::Repair, _))
+            && self.out().is_upstream(from)
     }
 
     /// Counts a packet's outcome, and handles again the earlier packets that it has set free.

@@ -21,13 +21,16 @@ impl Turn<'_> {
         shred: &Shred,
     ) -> Option<Outcome> {
         let header = shred.signed_header();
-        if route == Route::Repair {
-            return None;
-        } else if let Some(known) = self.shard.sets.header_of(shred) {
+        let expected = match route {
+            Route::Repair => Some(self.shard.asked.expected(self.core.env().now, header.id())?),
+            _ => None,
+        };
+        if let Some(known) = self.shard.sets.header_of(shred) {
             let verified = known.admit(shred.clone()).expect("it was found by its set id");
             return Some(self.take_whole(came, route, verified, false));
         }
-        self.may_admit(came.from, header).then(|| {
+        let may_enter = expected.map_or_else(|| self.may_admit(header), |it| it.is_named);
+        (may_enter && self.checks_for(came.from)).then(|| {
             self.tell(Report::Unknown(came.from, shred.clone()));
             let (env, out) = self.core.port();
             let header = self.shard.signatures.verify_header(env, out, came.from, header)?;
@@ -38,15 +41,19 @@ impl Turn<'_> {
         })
     }
 
+    /// Whether the shard itself checks the signatures that `from` sends.
+    fn checks_for(&mut self, from: ValidatorIndex) -> bool {
+        (!from.is_guest() || self.out().is_upstream(from))
+            && !self.shard.signatures.has_forged(from)
+    }
+
     /// Whether a new set may enter if its signature is good, whatever else the core knows (I2). That is so for what the
     /// leader of a live slot sends within the rules, if it fits with the sets that are here.
-    fn may_admit(&self, from: ValidatorIndex, header: &SignedHeader) -> bool {
+    fn may_admit(&self, header: &SignedHeader) -> bool {
         let (env, sets, slot) = (self.core.env(), &self.shard.sets, header.slot);
         let may_begin =
             || slot >= self.shard.view.fresh_from[slot] && !env.schedule().is_jumped(slot);
-        !from.is_guest()
-            && !self.shard.signatures.has_forged(from)
-            && env.schedule().live(slot).contains(&env.now)
+        env.schedule().live(slot).contains(&env.now)
             && slot >= env.first_known_slot
             && env.signer(slot) == Ok(header.signer)
             && env.cluster.allows(header, env.cluster.max_block_bytes(slot))
@@ -73,7 +80,7 @@ impl Turn<'_> {
         }
         self.relay_if_owed(came, route, &shred);
         let (env, out) = self.core.port();
-        let for_core = (route == Route::Repair || out.is_following()).then(|| shred.clone().into());
+        let index = shred.index();
         let outcome = self.shard.sets.insert_whole(env, out, route, shred);
         let is_useful = outcome.is_useful();
         if is_useful {
@@ -86,8 +93,8 @@ impl Turn<'_> {
                 pushed.helpers.push(from);
             }
         }
-        if let Some(shred) = for_core {
-            self.tell(Report::Received { from, route, shred, is_useful });
+        if route == Route::Repair || self.out().is_following() {
+            self.shard.asked.note((from, route), (SetKey::of(&header), index), is_useful);
         }
         self.act_on(outcome).map(|it| if route.is_repair() { Accepted::ShredRepaired } else { it })
     }

@@ -117,12 +117,7 @@ impl Protocol {
             let Self { link, broadcast, ledger, follow, .. } = self;
             match &output {
                 Output::Set(coded) => follow.feed(link, broadcast, coded),
-                Output::Received { from, route, shred, is_useful } => {
-                    // A feeder is not judged by a block whose feed this node has itself dropped.
-                    let is_kept =
-                        broadcast.ingest.feed_dropped_at(shred.signed_header().slot).is_none();
-                    follow.note_reception(link, *from, *route, shred, *is_useful && is_kept)
-                }
+                Output::Received(received) => follow.note_reception(link, broadcast, received),
                 Output::Link(Change::PeerForgotten(peer)) => follow.forget_peer(*peer),
                 _ => {}
             }
