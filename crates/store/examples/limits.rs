@@ -107,6 +107,7 @@ fn timed(work: impl FnOnce() -> Outcome) -> Outcome<Took> {
 /// Applies writes as a node does, and returns what this and the upkeep have taken.
 fn write(mut store: Store, writes: impl IntoIterator<Item = Write>) -> Outcome<Took> {
     let (mut writes, mut written) = (writes.into_iter(), Vec::new());
+    store.write_on_two_threads();
     let ((wake, woken), keeper) = (mpsc::sync_channel(1), store.keeper());
     let upkeep = thread::spawn(move || woken.iter().try_for_each(|()| keeper.step()));
     timed(|| {

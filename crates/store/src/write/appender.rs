@@ -15,6 +15,7 @@ use crate::format::segment::Position;
 use crate::io::buffer::{Buffer, HUGE_PAGE, PAGE};
 use crate::io::disk::{Access, DiskFile};
 use crate::write::ahead::Ahead;
+use crate::write::behind::Behind;
 
 /// A set of this size begins at a page, so that nearly all its space can be given back.
 const ALIGNED_SET_BYTES: usize = 4 * PAGE;
@@ -55,6 +56,7 @@ pub struct Appender {
     /// Whether it may have space beyond that.
     may_have_more: bool,
     pub ahead: Ahead,
+    pub behind: Behind,
     /// The offset up to which the segment may have something else than zeros after `end`.
     dirty: u64,
     /// The last frame of a commit that has failed, until its record pages have been erased.
@@ -76,6 +78,7 @@ impl Appender {
         let mut data = Buffer::default();
         data.resize(PAGE);
         Self {
+            behind: Behind::new(folder.clone()),
             folder,
             refusal: None,
             file: None,
@@ -253,6 +256,16 @@ impl Appender {
         self.write_by(|file, frame, shape| file.write_at(frame, shape.offset.into()))
     }
 
+    /// Begins to write the next frame. If an earlier one has failed, [give up](Self::give_up).
+    pub fn begin_write(&mut self) -> Result<()> {
+        self.refusal.clone().map_or(Ok(()), Err)?;
+        let (at, (frame, _)) = (self.end.at, self.take_frame());
+        let (buffer, earlier) = self.behind.begin((at, frame));
+        self.data = buffer;
+        self.clear();
+        earlier
+    }
+
     /// Writes the next frame, and makes everything durable. If this fails, [give up](Self::give_up).
     ///
     /// With `syncs_sets_first`, the frame is not whole until every set is durable.
@@ -288,6 +301,17 @@ impl Appender {
         &mut self,
         write: impl FnOnce(&dyn DiskFile, &[u8], Shape) -> io::Result<()>,
     ) -> Result<()> {
+        self.behind.finish()?;
+        let (mut frame, shape) = self.take_frame();
+        let written = self.with_file(|file| write(file, &frame, shape));
+        frame.note_transfer(frame.len());
+        self.data = frame;
+        self.clear();
+        written
+    }
+
+    /// Completes the next frame, and moves the end past it. The caller must put a buffer back.
+    fn take_frame(&mut self) -> (Buffer, Shape) {
         let key = self.folder.key(Name::Segment(self.end.at.segment));
         let mut frame = std::mem::take(&mut self.data);
         let shape = frame::finish(&mut frame, &key, &self.records, self.end, self.synced.at.offset);
@@ -296,11 +320,7 @@ impl Appender {
             let copy = Folded { shape, records: self.records.clone().into() };
             self.small.push(SmallFrame { copy, least_length: self.allocated });
         }
-        let written = self.with_file(|file| write(file, &frame, shape));
-        frame.note_transfer(frame.len());
-        self.data = frame;
-        self.clear();
-        written
+        (frame, shape)
     }
 
     /// Makes what has been written durable. If this fails, [give up](Self::give_up).
@@ -313,6 +333,8 @@ impl Appender {
 
     /// Goes back to the last good sync.
     pub fn give_up(&mut self) {
+        // A frame must not land on the zeros that erase it.
+        _ = self.behind.finish();
         self.dirty = self.dirty.max(self.end.at.offset.into());
         self.end = self.synced;
         self.small.retain(|it| it.copy.shape.offset < self.end.at.offset);

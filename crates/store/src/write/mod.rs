@@ -2,6 +2,7 @@
 
 pub mod ahead;
 pub mod appender;
+pub mod behind;
 pub mod commit;
 pub mod keeper;
 pub mod limit;

@@ -23,7 +23,7 @@ use crate::write::opening;
 use crate::write::room::{FOR_FORGETTING, Rank};
 use crate::write::stage::Writer;
 
-/// The only writer of a data folder. It starts no threads, and between calls it holds no open file
+/// The only writer of a data folder. It starts no thread unless it is [asked to](Self::write_on_two_threads), and between calls it holds no open file
 /// but the folder itself.
 pub struct Store {
     reader: Reader,
@@ -152,6 +152,12 @@ impl Store {
     /// small folder small.
     pub fn expect_forgetting(&mut self) {
         self.writer.lock().log.reserve.for_forgetting = FOR_FORGETTING;
+    }
+
+    /// Has a second thread write the frames of large batches while the next are filled. It starts with the first such frame.
+    /// That makes large blocks half as fast again (`journal/writing-behind.md`), and is off for tests that must repeat.
+    pub fn write_on_two_threads(&mut self) {
+        self.writer.lock().log.appender.behind.wants_thread = true;
     }
 
     /// A reader, which other threads can use while this store writes.

@@ -238,3 +238,52 @@ fn writing_ahead_loses_nothing_acknowledged_whichever_step_fails_or_is_cut() {
         (4, 1000)
     );
 }
+
+#[test]
+fn writing_behind_loses_nothing_acknowledged_whichever_step_fails_or_is_cut() {
+    let blocks = chain(0..2, None, 5_000_000);
+    // The first batch ends with full frames under way, and the second commits behind some.
+    let (first, writes) = (3 * 48, [blocks[0].writes(), blocks[1].writes()].concat());
+    let open = |has_thread: bool| {
+        let mut frail = Frail::new();
+        frail.store.set_segment_bytes(64 << 20);
+        has_thread.then(|| frail.store.write_on_two_threads());
+        frail
+    };
+    let write = |frail: &mut Frail| {
+        let mut is_done = confirmed(frail, &writes[..first]);
+        let (reader, mut sets) = (frail.store.reader(), blocks[0].sets[..first].iter());
+        let is_kept = sets.all(|it| reader.read_set(it.header().slot, it.header().id()).is_some());
+        assert!(is_kept || is_done.contains(&false), "sets were lost in silence");
+        is_done.extend(confirmed(frail, &writes[first..]));
+        blocks
+            .iter()
+            .map(|it| is_done[writes.iter().position(|w| *w == it.claim()).unwrap()])
+            .collect()
+    };
+    let check = |image: Image, claimed: &[bool]| {
+        let Frail { store, recovered, .. } = restart(image);
+        for (block, &is_claimed) in blocks.iter().zip(claimed) {
+            if is_claimed || recovered.blocks.contains(&block.info) {
+                assert!(store.reader().read_block(block.info.block).unwrap() == block.bytes);
+            }
+        }
+    };
+    for has_thread in [false, true] {
+        let (mut frail, mut claimed) = (open(has_thread), Vec::new());
+        let images = steps_of(&frail.disk.clone(), || claimed = write(&mut frail));
+        assert_eq!(claimed, [true; 2]);
+        check(frail.image().after_power_cut(0), &claimed);
+        for (step, image) in images.into_iter().enumerate() {
+            check(image.after_power_cut(step as u64), &[false; 2]);
+            let mut frail = open(has_thread);
+            let failing = frail.disk.machine().steps + step;
+            frail.disk.machine().failing = failing..failing + 1;
+            let claimed: Vec<bool> = write(&mut frail);
+            frail.disk.machine().failing = 0..0;
+            check(frail.image().after_power_cut(step as u64), &claimed);
+            apply(&mut frail.store, &writes);
+            check(frail.image().after_power_cut(0), &[true; 2]);
+        }
+    }
+}
