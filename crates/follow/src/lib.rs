@@ -198,6 +198,7 @@ impl Follow {
         let may_feed = by_repair.is_none();
         let offer = self.leases.renew(env, &self.secrets, from, follow, (depth, may_feed));
         out.offer(env, from, nonce, offer.ok_or(DropReason::Unsolicited)?);
+        out.lines.set_guest_width(from, follow.width);
         out.fed = self.leases.fed().map(|(peer, _)| peer).collect();
         Ok(())
     }

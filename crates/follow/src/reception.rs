@@ -145,7 +145,7 @@ impl Reception {
             self.leading.push_back((now, slot, number));
             Arrivals { since: now, indices: ShredBitmap::default() }
         });
-        arrivals.indices.0.iter_mut().zip(indices.0).for_each(|(all, more)| *all |= more);
+        arrivals.indices.add_all(&indices);
     }
 
     /// Notes the tip with which an upstream has answered a poll that was sent `at` that time.

@@ -614,6 +614,7 @@ impl Upstreams {
     fn send_follow_to(&self, env: &Env, out: &mut Outputs, number: usize, peer: ValidatorIndex) {
         let follow = Follow {
             wants_feed: self.wants_feed(number),
+            width: env.width,
             delivery_percent: self.reception.delivery_percent(),
             echo: self.named[number].offer.map_or(0, |offer| offer.challenge),
         };

@@ -159,7 +159,7 @@ impl Rig {
             }
             Step::Follow { wants_feed, delivery_percent, echoes } => {
                 let echo = if echoes { heard.challenge } else { 0 };
-                let follow = Follow { wants_feed, delivery_percent, echo };
+                let follow = Follow { wants_feed, width: <_>::default(), delivery_percent, echo };
                 self.send(peer, Message::Follow(Nonce::at(self.now), follow).encode());
             }
             Step::Offer { depth, place } => {

@@ -94,8 +94,17 @@ impl Rig {
 
     /// Gives the shard one turn, in which these shreds come in the first lap, and returns its reports.
     fn send(&mut self, set: &CodedSet, indices: std::ops::Range<u8>) -> Vec<Report> {
+        self.send_by(Route::LATER_WAVE, set, indices)
+    }
+
+    fn send_by(
+        &mut self,
+        route: Route,
+        set: &CodedSet,
+        indices: std::ops::Range<u8>,
+    ) -> Vec<Report> {
         let datagrams = Vec::from_iter(indices.map(|index| {
-            let body = Body::Shred(Route::LATER_WAVE, set.shred(index).into());
+            let body = Body::Shred(route, set.shred(index).into());
             self.leader.authenticator().seal(ValidatorIndex(1), body).to_bytes()
         }));
         let datagrams = Vec::from_iter(datagrams.iter().map(Vec::as_slice));
@@ -162,4 +171,26 @@ fn an_order_that_changes_a_set_is_followed_by_its_progress() {
     assert_eq!(held(&rig.send(&set, 0..128)), 0);
     rig.core.orders.push_back(Order::Reopen { set: key, only_asked: false });
     assert_eq!(held(&rig.send(&set, 0..7)), 7);
+}
+
+#[test]
+fn only_expected_answers_are_used_without_the_core_which_hears_their_sum() {
+    let mut rig = Rig::new();
+    let set = rig.set(1);
+    let mut answer = |is_named: Option<bool>, indices| {
+        let expect = |is_named| Order::Expect { set: SetKey::of(set.header()), is_named };
+        rig.core.orders.extend(is_named.map(expect));
+        let reports = rig.send_by(Route::Repair, &set, indices);
+        let useful =
+            |it: &Report| if let Report::Received(it) = it { Some(it.useful) } else { None };
+        let referred = reports.iter().filter(|it| matches!(it, Report::Referred(..))).count();
+        (referred, Vec::from_iter(reports.iter().filter_map(useful)))
+    };
+    assert_eq!(answer(None, 0..5), (5, vec![]));
+    assert_eq!(answer(Some(false), 0..5), (5, vec![]));
+    assert_eq!(answer(Some(true), 0..60), (0, vec![60]));
+    assert_eq!(answer(None, 60..128), (0, vec![68]));
+    // Late answers do not bring back a set that has been stored and forgotten.
+    rig.core.orders.push_back(Order::Forget(set.header().slot));
+    assert!(matches!(rig.send_by(Route::Repair, &set, 128..129)[..], [Report::Referred(..)]));
 }

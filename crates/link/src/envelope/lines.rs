@@ -1,5 +1,6 @@
 //! The table of every peer's [`Line`], which all threads of one process share.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
@@ -35,6 +36,8 @@ fn place_of(peer: ValidatorIndex) -> (usize, usize) {
 struct Shared {
     own: Mutex<Introduction>,
     pages: [OnceLock<Page>; PAGES],
+    /// What followers have said of their shards, until they are forgotten.
+    guest_widths: Mutex<BTreeMap<ValidatorIndex, Width>>,
     /// Where a new line's numbers begin. It is far above those of every forgotten line, whose peer may remember them.
     first_number: AtomicU64,
 }
@@ -58,7 +61,8 @@ impl Lines {
             features: Features::OWN.0,
             ..Introduction::default()
         });
-        let shared = Shared { own, pages: Default::default(), first_number: AtomicU64::new(0) };
+        let (pages, guest_widths, first_number) = Default::default();
+        let shared = Shared { own, pages, guest_widths, first_number };
         Self { process: process.short(), shared: Arc::new(shared) }
     }
 
@@ -70,6 +74,15 @@ impl Lines {
     /// Says how many shards this process has. Peers learn that when they next probe it.
     pub fn set_width(&self, width: Width) {
         locked(&self.shared.own).width = width;
+    }
+
+    /// Notes how many shards a follower has.
+    pub fn set_guest_width(&self, guest: ValidatorIndex, width: Width) {
+        locked(&self.shared.guest_widths).insert(guest, width);
+    }
+
+    pub(super) fn guest_width(&self, guest: ValidatorIndex) -> Width {
+        locked(&self.shared.guest_widths).get(&guest).copied().unwrap_or_default()
     }
 
     /// What `peer` has said of itself in its answer to the latest challenge.
@@ -135,6 +148,7 @@ impl Lines {
     }
 
     pub(crate) fn forget_peer(&self, peer: ValidatorIndex) {
+        locked(&self.shared.guest_widths).remove(&peer);
         if let Some(mut line) = self.find(peer).and_then(|it| locked(&it.0).take()) {
             self.shared.first_number.fetch_max(line.numbers_end() + 2 * LONGEST_GAP, Relaxed);
         }

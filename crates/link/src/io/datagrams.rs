@@ -66,7 +66,8 @@ impl Outputs {
 
     /// Has the member `peer` probe this node, since the answer tells it a width that it does not seem to know (W3).
     pub fn draw_probe(&mut self, env: &Env, peer: ValidatorIndex) {
-        if self.lines.misaddress_if_due(env.now, peer) {
+        // An upstream is told in the next `Follow`.
+        if !peer.is_guest() && self.lines.misaddress_if_due(env.now, peer) {
             self.ask_for_process(env, peer);
         }
     }

@@ -2,6 +2,8 @@
 
 use bytes::{Buf, BufMut};
 
+use crate::wire::class::Width;
+
 /// A node that is this many feeds away from the members offers nothing, which ends any loop.
 pub const MAX_DEPTH: u8 = 16;
 
@@ -10,6 +12,8 @@ pub const MAX_DEPTH: u8 = 16;
 pub struct Follow {
     /// Whether the follower wants this upstream to feed it.
     pub wants_feed: bool,
+    /// How many shards it has, by which its shreds are classed (W2).
+    pub width: Width,
     /// The share of its feed's shreds that have lately arrived, up to 100.
     pub delivery_percent: u8,
     /// The upstream's latest challenge.
@@ -51,14 +55,17 @@ pub enum FeedPlace {
 impl Follow {
     pub(super) fn write_to(&self, out: &mut Vec<u8>) {
         out.put_u64_le(self.echo);
-        out.put_slice(&[self.wants_feed.into(), self.delivery_percent]);
+        let flags = u8::from(self.wants_feed) + 2 * self.width.get().ilog2() as u8;
+        out.put_slice(&[flags, self.delivery_percent]);
     }
 
     pub(super) fn read(rest: &mut &[u8]) -> Option<Self> {
         let echo = rest.try_get_u64_le().ok()?;
-        let wants_feed = rest.try_get_u8().ok().filter(|&flag| flag <= 1)? == 1;
+        let flags = rest.try_get_u8().ok()?;
+        let (wants_feed, width) =
+            (flags % 2 == 1, Width::new(1usize.checked_shl((flags / 2).into())?)?);
         let delivery_percent = rest.try_get_u8().ok().filter(|&percent| percent <= 100)?;
-        Some(Self { wants_feed, delivery_percent, echo })
+        Some(Self { wants_feed, width, delivery_percent, echo })
     }
 }
 

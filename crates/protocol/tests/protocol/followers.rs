@@ -71,6 +71,21 @@ pub fn wait_ms(net: &Net, node: usize, block: BlockRef) -> u128 {
         .as_millis()
 }
 
+#[test]
+fn a_follower_with_several_shards_is_fed_each_set_at_its_shard() {
+    for astray in [0.0, 0.2] {
+        let mut net = open_net();
+        net.shards = Some(kestrel_protocol::Stepping { astray, ..four_shards() });
+        let node = follower(&mut net, &[1]);
+        net.run(1000);
+        let chain = net.chain(4..7, 6_000_000);
+        net.run(500);
+        let node = &net.nodes[node];
+        assert!(chain.iter().all(|&it| node.completed(it) == Some(false)));
+        assert_eq!(node.count(Counter::StrayShreds) > 0, astray > 0.0);
+    }
+}
+
 fn is_feed(body: &Body) -> bool {
     matches!(body, Body::Shred(Route::Feed, _))
 }
@@ -305,7 +320,8 @@ fn a_feed_stops_within_a_second_of_its_follower_leaving_the_address_whatever_it_
     let mut parent = None;
     for slot in 1..20 {
         parent = Some(net.publish(slot, parent, b"block"));
-        let follow = Follow { wants_feed: true, delivery_percent: 0, echo: slot };
+        let follow =
+            Follow { wants_feed: true, width: <_>::default(), delivery_percent: 0, echo: slot };
         let follow = Message::Follow(Nonce::at(net.now), follow).encode();
         send_upstream(&mut net, node, 0, follow);
     }
