@@ -36,11 +36,18 @@ pub async fn measure(options: &Options) -> Result<()> {
     }
     let is_done = Cell::new(false);
     let watch = async {
+        let mut halfway = None;
         while !holds_chain(late, &cut).await? {
+            if halfway.is_none() && 2 * rooted_slots(late).await? >= slots {
+                halfway = Some((Instant::now(), slots.saturating_sub(rooted_slots(late).await?)));
+            }
             sleep(Duration::from_millis(5)).await;
         }
         let what = if options.trial == Trial::Fill { "filled in" } else { "caught up" };
         network.print_rate(what, slots * options.lanes, began.elapsed());
+        if let Some((at, left)) = halfway {
+            network.print_rate("its second half", left * options.lanes, at.elapsed());
+        }
         is_done.set(true);
         Ok(())
     };
@@ -54,6 +61,13 @@ pub async fn measure(options: &Options) -> Result<()> {
         }
     }
     network.stop(&nodes).await
+}
+
+/// How many slots the first lane's rooted chain spans.
+async fn rooted_slots(node: &Node) -> Result<u64> {
+    let lane = &node.status().await?.lanes[0];
+    let first = lane.start.map_or(0, |it| it.id.slot().0);
+    Ok(lane.root.map_or(0, |it| it.id.slot().0 + 1 - first))
 }
 
 /// Whether each lane is rooted from genesis to its tip in `cut`.

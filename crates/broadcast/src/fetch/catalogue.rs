@@ -10,6 +10,7 @@ use kestrel_link::io::env::Env;
 use kestrel_shred::{BlockRef, Header, SetId, Slot};
 use lru::LruCache;
 
+use crate::fetch::stretches::Density;
 use crate::fetch::want::Trust;
 use crate::ingest::assembly::Assembly;
 
@@ -53,22 +54,28 @@ impl Step {
 
 /// The latest headers to have come, as many as one round can visit. They are keyed by their hashes, so the sender
 /// need not be trusted. The cache's hasher is random, but no answer depends on it.
-pub(super) struct Catalogue(LruCache<SetId, Header>);
+pub(super) struct Catalogue {
+    headers: LruCache<SetId, Header>,
+    pub(super) density: Density,
+}
 
 impl Default for Catalogue {
     fn default() -> Self {
-        Self(LruCache::unbounded())
+        Self { headers: LruCache::unbounded(), density: Density::default() }
     }
 }
 
 impl Catalogue {
     pub(super) fn add(&mut self, env: &Env, headers: Vec<Header>) {
-        self.0.resize(NonZeroUsize::new(steps_per_round(env)).expect("a round has steps"));
-        headers.into_iter().for_each(|header| _ = self.0.put(header.id(), header));
+        self.headers.resize(NonZeroUsize::new(steps_per_round(env)).expect("a round has steps"));
+        for header in headers {
+            self.density.note(env, &header);
+            self.headers.put(header.id(), header);
+        }
     }
 
     pub(super) fn get(&self, set: SetId) -> Option<&Header> {
-        self.0.peek(&set)
+        self.headers.peek(&set)
     }
 
     /// The header of a set that is in memory, or that a peer has sent.

@@ -7,17 +7,21 @@
 //! | --- | --- |
 //! | `timing` | when to stop waiting for the trees |
 //! | `round` | which shreds and headers are lacking, by the headers in the `catalogue` |
+//! | `stretches` | which headers of a long chain are asked for before their ids are known |
+//! | `breadth` | how much is fetched at once |
 //! | `requests` | when a request is sent, and sent again |
 //! | `pace` | how fast requests may go |
 //! | `peers` | whom to ask |
 //! | `search` | whom else to ask, if those do not send it (T5) |
 
+mod breadth;
 mod catalogue;
 mod pace;
 mod peers;
 mod requests;
 mod round;
 mod search;
+mod stretches;
 mod timing;
 mod want;
 
@@ -106,6 +110,16 @@ impl Fetcher {
     /// Says which leader has built on the wanted block of each of these slots, and so should have all of it.
     pub fn set_builders(&mut self, builders: BTreeMap<Slot, ValidatorIndex>) {
         self.requests.builders = builders;
+    }
+
+    /// How many times [`WINDOW`] may be fetched at once. The layer above scales its own bounds on catching up by this.
+    pub fn breadth(&self, now: Time) -> usize {
+        self.requests.breadth.get(now)
+    }
+
+    /// Notes that the store has taken a set which is part of catching up.
+    pub fn note_stored(&mut self, now: Time) {
+        self.requests.breadth.note_stored(now);
     }
 
     pub fn search(&self) -> &Search {

@@ -7,11 +7,12 @@ use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::counters::Counter;
 use kestrel_link::io::env::Env;
 use kestrel_link::time::{Time, ms};
-use kestrel_link::wire::message::{HEADERS_PER_MESSAGE, Message, Request};
+use kestrel_link::wire::message::{ANY_SET, HEADERS_PER_MESSAGE, Message, Request};
 use kestrel_link::wire::nonce::Nonce;
 use kestrel_link::wire::shred_bitmap::ShredBitmap;
 use kestrel_shred::{SetId, Slot};
 
+use crate::fetch::breadth::Breadth;
 use crate::fetch::pace::{self, Pace};
 use crate::fetch::peers::{self, Peers};
 use crate::fetch::round::WINDOW;
@@ -120,7 +121,7 @@ impl RequestKey {
 
     /// Whether it asks for whatever block a place may have.
     fn is_by_place(self) -> bool {
-        matches!(self, Self::Tail(_) | Self::AnyTail(..))
+        matches!(self, Self::Tail(_) | Self::AnyTail(..) | Self::Headers(_, ANY_SET))
     }
 }
 
@@ -188,6 +189,7 @@ pub(super) struct Requests {
     pub(super) peers: Peers,
     pub(super) search: Search,
     pub(super) pace: Pace,
+    pub(super) breadth: Breadth,
     holder: Option<Holder>,
     /// For the slots of lacking parents, a leader that has built on them.
     pub(super) builders: BTreeMap<Slot, ValidatorIndex>,
@@ -205,6 +207,7 @@ impl Default for Requests {
             peers,
             search,
             pace,
+            breadth: Breadth::default(),
             holder: None,
             builders: BTreeMap::new(),
             delivery: INITIAL_DELIVERY,
@@ -232,6 +235,11 @@ impl Requests {
         self.attempts.get(&key).is_some_and(|attempt| !attempt.awaited.is_empty())
     }
 
+    /// Until when more of the answer to the last attempt may come, if that is after `now`.
+    pub(super) fn is_coming_until(&self, now: Time, key: RequestKey) -> Option<Time> {
+        self.attempts.get(&key).map(|attempt| attempt.retry_at).filter(|&it| now < it)
+    }
+
     /// Whether no peer has answered the last attempt at all.
     fn timed_out(&self, key: RequestKey) -> bool {
         self.attempts.get(&key).is_some_and(|attempt| attempt.awaited == attempt.asked)
@@ -247,7 +255,7 @@ impl Requests {
     }
 
     /// The failed attempts and the refusals, added up.
-    fn setbacks(&self, key: RequestKey) -> u32 {
+    pub(super) fn setbacks(&self, key: RequestKey) -> u32 {
         self.attempts.get(&key).map_or(0, |attempt| attempt.failures + attempt.refusals)
     }
 
@@ -536,6 +544,9 @@ impl Requests {
         let Some(attempt) = self.attempts.remove(&key) else { return };
         if attempt.packets_got < attempt.packets_asked {
             self.delivery = (self.delivery + DELIVERY_RECOVERY).min(1.0);
+        }
+        if let Some(&peer) = attempt.asked.first() {
+            self.breadth.note_timeout(self.peers.timeout(peer));
         }
         if let Some(fastest) = attempt.asked.iter().filter_map(|&it| self.peers.fastest(it)).min() {
             let queueing = (now - attempt.nonce.time()).saturating_sub(fastest);

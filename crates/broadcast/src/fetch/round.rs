@@ -17,7 +17,7 @@ use std::time::Duration;
 use kestrel_link::io::env::Env;
 use kestrel_link::io::outputs::Outputs;
 use kestrel_link::time::{Time, ms};
-use kestrel_link::wire::message::Request;
+use kestrel_link::wire::message::{ANY_SET, Request};
 use kestrel_link::wire::shred_bitmap::ShredBitmap;
 use kestrel_plane::{Order, SetKey};
 use kestrel_shred::{Header, SetId, Slot};
@@ -28,7 +28,7 @@ use crate::fetch::timing::Timing;
 use crate::fetch::want::{Class, Plan, Trust, Want};
 use crate::ingest::assembly::{Assembly, Stage};
 
-/// The most sets that may be requested at once: enough to fill a link across the world. The live pass has half as
+/// The most sets that may be requested at once, times the [breadth](super::Fetcher::breadth). The live pass has half as
 /// many of its own, and walks that have been held back may take a third.
 pub const WINDOW: usize = 192;
 
@@ -45,6 +45,9 @@ const FEW_DOUBTFUL: usize = 16;
 
 /// A block that the client has just named goes ahead of other doubtful ones for this long, which is several rounds.
 const NEW_FOR: Duration = ms(300);
+
+/// A peer cuts its answers short while more than this many wait for its store.
+const STRETCHES_PER_ROUND: usize = 2;
 
 /// The passes of a round, in order.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -148,7 +151,8 @@ impl<'a> Round<'a> {
             self.named();
             self.unnamed();
         }
-        (self.pass, self.window, self.steps) = (Pass::Common, WINDOW, steps_per_round(self.env));
+        let window = WINDOW * self.requests.breadth.get(self.env.now);
+        (self.pass, self.window, self.steps) = (Pass::Common, window, steps_per_round(self.env));
         self.named();
         self.unnamed();
         self.pass = Pass::Leftover;
@@ -435,8 +439,12 @@ impl<'a> Round<'a> {
         self.steps = self.steps.checked_sub(1).filter(|_| can_check)?;
         self.visited += 1;
         let Some(header) = self.catalogue.find(self.assembly, step) else {
-            let request = Request::Headers { slot, set, oldest };
-            self.pursue(RequestKey::Headers(slot, set), terms, request);
+            let key = RequestKey::Headers(slot, set);
+            // An id that no peer knows leads to no chain.
+            let is_on_chain = trust == Trust::Final && self.requests.setbacks(key) == 0;
+            if !(is_on_chain && self.trace_ahead(slot, terms)) {
+                self.pursue(key, terms, Request::Headers { slot, set, oldest });
+            }
             return None;
         };
         step.accepts(self.env, trust, &header).then_some(())?;
@@ -458,6 +466,20 @@ impl<'a> Round<'a> {
             Some(_) => {}
         }
         Some(header)
+    }
+
+    /// Asks for the stretches of the chain before `slot`. Returns whether the one that has `slot` is on its way.
+    fn trace_ahead(&mut self, slot: Slot, terms: Terms) -> bool {
+        let stretches = self.catalogue.density.stretches(self.env, slot, terms.headers_from);
+        let Some((&(own, _), earlier)) = stretches.split_first() else { return false };
+        let key = |last| RequestKey::Headers(last, ANY_SET);
+        let unasked = earlier.iter().filter(|it| !self.requests.is_open(key(it.0)));
+        for &(slot, oldest) in Vec::from_iter(unasked.take(STRETCHES_PER_ROUND)) {
+            self.pursue(key(slot), terms, Request::Headers { slot, set: ANY_SET, oldest });
+            self.wake_at = self.env.now;
+        }
+        let until = self.requests.is_coming_until(self.env.now, key(own));
+        until.is_some_and(|until| !self.has_come(until))
     }
 
     fn fetch(&mut self, header: &Header, set: SetId, terms: Terms, held: ShredBitmap) {

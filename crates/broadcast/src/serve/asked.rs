@@ -9,7 +9,7 @@ use kestrel_link::wire::message::{HEADERS_PER_MESSAGE, Message};
 use kestrel_link::wire::nonce::Nonce;
 use kestrel_link::wire::packet::{Body, Route};
 use kestrel_link::wire::shred_bitmap::ShredBitmap;
-use kestrel_shred::{BlockId, Set, SetId, SignedHeader, Slot};
+use kestrel_shred::{BlockId, Lanes, Set, SetId, SignedHeader, Slot};
 
 use crate::serve::rates::Rates;
 
@@ -47,6 +47,7 @@ pub struct Ticket {
 pub(super) enum Wanted {
     Shreds { set: SetId, held: ShredBitmap, count: u8 },
     Headers { set: SetId, oldest: Slot },
+    Stretch { lanes: Lanes, oldest: Slot },
     Tail,
 }
 
@@ -84,7 +85,7 @@ impl Asked {
     pub fn named_set(&self) -> Option<SetId> {
         match self.wanted {
             Wanted::Shreds { set, .. } | Wanted::Headers { set, .. } => Some(set),
-            Wanted::Tail => None,
+            Wanted::Stretch { .. } | Wanted::Tail => None,
         }
     }
 
@@ -94,9 +95,14 @@ impl Asked {
         Some(Slot(self.slot.0.saturating_sub(63)).max(oldest.min(self.slot))..=self.slot)
     }
 
+    /// Whether the peer only guesses that it needs the answer, which is then not worth a call to an archive.
+    pub fn is_guess(&self) -> bool {
+        matches!(self.wanted, Wanted::Stretch { .. })
+    }
+
     /// Reads and codes at most one set, or reads the headers of at most 64 slots.
     pub fn answer(self, source: &mut (impl BlockSource + ?Sized), compute: &dyn Compute) -> Reply {
-        let (slot, nonce) = (self.slot, self.nonce);
+        let (slot, nonce, slots) = (self.slot, self.nonce, 1 + self.ticket.extra_reads);
         let bodies = match self.wanted {
             Wanted::Shreds { set, held, count } => {
                 shreds(source.set(slot, set), compute, held, count)
@@ -105,11 +111,15 @@ impl Asked {
                 let last = source.blocks(slot).first().and_then(|&id| source.set(slot, id.into()));
                 shreds(last, compute, ShredBitmap::default(), 1)
             }
-            Wanted::Headers { set, oldest } => {
-                let chain = headers(source, slot, set, oldest, 1 + self.ticket.extra_reads);
-                let headers = Vec::from_iter(chain.take(HEADERS_PER_ANSWER).map(|header| *header));
-                let parts = headers.chunks(HEADERS_PER_MESSAGE);
-                parts.map(|part| Message::Headers(nonce, part.into()).encode()).collect()
+            Wanted::Headers { set, oldest } => headers(source, nonce, (slot, set), oldest, slots),
+            Wanted::Stretch { lanes, oldest } => {
+                let places = std::iter::successors(Some(slot), |&it| lanes.earlier(it, 1));
+                let mut places = places.take_while(|&it| it >= oldest).take(slots).enumerate();
+                let latest =
+                    places.find_map(|(empty, it)| Some((empty, it, source.blocks(it).pop()?)));
+                latest.map_or_else(Vec::new, |(empty, place, block)| {
+                    headers(source, nonce, (place, block.into()), oldest, slots - empty)
+                })
             }
         };
         if bodies.is_empty() && source.has_forgotten(slot) {
@@ -147,14 +157,17 @@ fn shreds(set: Option<Set>, compute: &dyn Compute, held: ShredBitmap, count: u8)
 /// The headers from `set` backwards, out of at most `slots` slots.
 fn headers(
     source: &mut (impl BlockSource + ?Sized),
-    slot: Slot,
-    set: SetId,
+    nonce: Nonce,
+    (slot, set): (Slot, SetId),
     oldest: Slot,
     mut slots: usize,
-) -> impl Iterator<Item = SignedHeader> {
-    std::iter::successors(source.header(slot, set), move |header| {
+) -> Vec<Body> {
+    let chain = std::iter::successors(source.header(slot, set), move |header| {
         let (slot, set) = header.predecessor().filter(|&(slot, _)| slot >= oldest)?;
         slots -= usize::from(slot != header.slot);
         if slots == 0 { None } else { source.header(slot, set) }
-    })
+    });
+    let headers = Vec::from_iter(chain.take(HEADERS_PER_ANSWER).map(|header| *header));
+    let parts = headers.chunks(HEADERS_PER_MESSAGE);
+    parts.map(|part| Message::Headers(nonce, part.into()).encode()).collect()
 }

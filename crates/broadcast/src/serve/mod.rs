@@ -19,7 +19,7 @@ use kestrel_link::io::outputs::Outputs;
 use kestrel_link::io::run::Run;
 use kestrel_link::rate_limiter::{Rate, RateLimiter};
 use kestrel_link::time::ms;
-use kestrel_link::wire::message::{Message, Request};
+use kestrel_link::wire::message::{ANY_SET, Message, Request};
 use kestrel_link::wire::nonce::Nonce;
 use kestrel_link::wire::packet::{Body, MAX_DATAGRAM_BYTES, Route};
 use kestrel_shred::{Header, Shred, SignedHeader, Slot};
@@ -64,7 +64,7 @@ const MAX_OPEN_QUERIES_PER_PEER: usize = 64;
 
 /// An answer to `Request::Headers` reads one file for each slot that it covers. It covers at most
 /// this many slots, and each after the first is charged as `HEADER_READ_COST` bytes sent.
-const SLOTS_PER_ANSWER: usize = 64;
+pub(crate) const SLOTS_PER_ANSWER: usize = 64;
 const HEADER_READ_COST: usize = 4 << 10;
 
 /// The reads that all open queries together may make beyond one each. When these are taken, an
@@ -216,7 +216,11 @@ impl Server {
                 let earlier = slot.0.saturating_sub(oldest.0) / u64::from(env.lanes());
                 let extra = earlier.min(allowed as u64) as usize;
                 let bytes = HEADERS_PER_ANSWER * Header::BYTES + extra * HEADER_READ_COST;
-                (slot, Wanted::Headers { set, oldest }, bytes, extra)
+                let wanted = match set {
+                    ANY_SET => Wanted::Stretch { lanes: env.lanes(), oldest },
+                    _ => Wanted::Headers { set, oldest },
+                };
+                (slot, wanted, bytes, extra)
             }
             Request::Tail(slot) if blocks.is_forgotten(slot) || has_outlasted_trees(slot) => {
                 (slot, Wanted::Tail, MAX_DATAGRAM_BYTES, 0)

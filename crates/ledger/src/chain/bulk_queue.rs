@@ -17,7 +17,7 @@ use crate::io::actions::Actions;
 use crate::io::storage::Write;
 use crate::sync::wants::Wants;
 
-/// The most bytes of one [`Age`] that may wait. Repair stops at half of this, and the rest is for what it has asked for
+/// The most bytes of one [`Age`] that may wait, times the fetcher's breadth. Repair stops at half of this, and the rest is for what it has asked for
 /// already. The store gets a quarter at a time, which is all that a live block can be queued behind.
 const MAX_BYTES: usize = 16 << 20;
 
@@ -95,6 +95,8 @@ struct Queued {
 
 #[derive(Default)]
 pub struct BulkQueue {
+    /// The fetcher's, as of its latest round.
+    pub breadth: usize,
     sets: BTreeMap<Key, Queued>,
     /// Their bytes, by age.
     bytes: [usize; 2],
@@ -116,7 +118,11 @@ impl BulkQueue {
 
     /// Whether repair should fetch more, by age.
     pub fn has_room(&self) -> [bool; 2] {
-        self.bytes.map(|bytes| bytes < MAX_BYTES / 2)
+        self.bytes.map(|bytes| bytes < self.most_bytes() / 2)
+    }
+
+    fn most_bytes(&self) -> usize {
+        MAX_BYTES * self.breadth.max(1)
     }
 
     /// Whether the store has yet to take a set of `slot`.
@@ -138,7 +144,7 @@ impl BulkQueue {
     /// Takes a set, unless too many wait. Returns whether it did.
     pub fn offer(&mut self, out: &mut Actions, forks: &Forks, set: Set) -> bool {
         let age = Age::of(forks, set.header().slot);
-        let is_taken = self.bytes[age as usize] < MAX_BYTES;
+        let is_taken = self.bytes[age as usize] < self.most_bytes();
         if is_taken && self.age_of(&set).is_none() {
             self.insert(age, set);
             self.hand_over(out);
@@ -199,9 +205,10 @@ impl BulkQueue {
     }
 
     fn hand_over(&mut self, out: &mut Actions) {
+        let most = self.most_bytes() / 4;
         let mut waiting = self.sets.values_mut().filter_map(|it| it.set.take());
         while self.retry_at.is_none()
-            && self.handed_bytes < MAX_BYTES / 4
+            && self.handed_bytes < most
             && let Some(set) = waiting.next()
         {
             self.handed_bytes += weight(&set);

@@ -45,6 +45,8 @@ pub struct Frontier {
 pub struct Trail {
     /// This lane's part of [`WINDOW_BLOCKS`].
     window: usize,
+    /// The fetcher's, by which that is multiplied.
+    pub breadth: usize,
     chain: Lineage,
     candidate: Lineage,
     /// The candidate's oldest block, and since when it has been that.
@@ -64,7 +66,7 @@ pub struct Trail {
 
 impl Trail {
     pub fn new(lanes: Lanes) -> Self {
-        Self { window: WINDOW_BLOCKS / lanes.count().min(4), ..Self::default() }
+        Self { window: WINDOW_BLOCKS / lanes.count().min(4), breadth: 1, ..Self::default() }
     }
 
     /// Fetches `start`, and nothing before it.
@@ -147,7 +149,8 @@ impl Trail {
 
     /// The blocks that are being worked on.
     pub fn window(&self) -> impl Iterator<Item = BlockRef> {
-        let oldest = [&self.chain, &self.candidate].map(|it| it.blocks().take(self.window));
+        let oldest =
+            [&self.chain, &self.candidate].map(|it| it.blocks().take(self.window * self.breadth));
         self.start.map(|it| it.block).into_iter().chain(oldest.into_iter().flatten())
     }
 
@@ -236,7 +239,7 @@ impl Trail {
     /// Returns `None` if it has changed the chain, so that the window must be scanned again.
     fn scan_window(&mut self, forks: &LaneForks) -> Option<Frontier> {
         let (mut frontier, mut will_connect) = (Frontier::default(), BTreeSet::new());
-        let window = self.chain.blocks().take(self.window);
+        let window = self.chain.blocks().take(self.window * self.breadth);
         for block in Vec::from_iter(window.filter(|&it| !forks.is_connected(Some(it)))) {
             let Entry { since, traced } = self.chain.0[&block];
             let Traced { needs, bytes } = match traced {

@@ -131,7 +131,7 @@ impl Query {
     /// The slot whose blocks the query reads first; `None` if it has no use for an archived block.
     pub fn block_slot(&self) -> Option<Slot> {
         let lookup = match &self.0 {
-            Question::Asked(asked) => return Some(asked.slot),
+            Question::Asked(asked) => return (!asked.is_guess()).then_some(asked.slot),
             Question::Evidence(_, lookup) => lookup,
         };
         match lookup {

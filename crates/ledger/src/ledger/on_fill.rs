@@ -70,7 +70,8 @@ impl Ledger {
         let (parents, mut begun) = (Vec::from_iter(parents.filter(is_asked)), Vec::new());
         let assembly = &broadcast.ingest.assembly;
         for &parent in &parents {
-            let (mut next, mut window) = (Some(parent), Window::new(env, parents.len()));
+            let (mut next, mut window) =
+                (Some(parent), Window::new(env, &broadcast.fetcher, parents.len()));
             while let Some(block) = next.filter(is_asked) {
                 let held = self.forks.held_before_start(block);
                 if held.is_none() && self.wants.add(block, Reason::Fill) {

@@ -147,6 +147,7 @@ impl Ledger {
                 self.set_stored(broadcast, set.header())
             }
             (Write::BulkSet(set), Ok(())) => {
+                broadcast.fetcher.note_stored(now);
                 self.set_stored(broadcast, set.header());
                 self.store_blocks(link, broadcast, set.header().slot);
                 if had_bulk_room != self.write_queue.bulk.has_room() {

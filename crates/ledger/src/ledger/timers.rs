@@ -122,6 +122,7 @@ impl Ledger {
         self.want_blocks_to_fill(link, broadcast);
         let (env, assembly) = (&link.env, &broadcast.ingest.assembly);
         let (now, settings) = (env.now, env.cluster.settings());
+        self.write_queue.bulk.breadth = broadcast.fetcher.breadth(now);
         let may_use_reserve = self.write_queue.may_use_reserve(now)
             && self.finality.waits_only_for_blocks(&self.forks);
         let room = match settings.repair && self.write_queue.has_room(now) {

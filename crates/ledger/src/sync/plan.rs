@@ -249,12 +249,13 @@ impl Planner<'_> {
     fn ways_to_root(&self, finality: &mut Finality, steps: &mut usize) -> (Vec<Want>, Vec<Lane>) {
         let lanes = finality.values_mut().zip(self.forks.values());
         let frontiers = Vec::from_iter(lanes.map(|(lane, forks)| {
+            lane.trail.breadth = self.fetcher.breadth(self.env.now);
             lane.aim_trail(self.env.now, forks);
             self.trace(forks, &mut lane.trail, steps)
         }));
         let shares = frontiers.iter().filter(|it| !it.to_fetch.is_empty()).count().max(1);
         let fills_window = |frontier: &Frontier| {
-            let mut window = Window::new(self.env, shares);
+            let mut window = Window::new(self.env, self.fetcher, shares);
             !frontier.to_fetch.iter().all(|&(.., bytes)| window.has_room_after(bytes))
         };
         let far_behind = self.env.lanes().iter().zip(&frontiers).filter(|it| fills_window(it.1));
@@ -293,7 +294,7 @@ impl Planner<'_> {
                 headers_from: known.map_or(self.oldest_lacking_slot(block), |it| it.slot.next()),
                 ..self.want(block, Trust::Final, since)
             }));
-        let mut window = Window::new(self.env, shares);
+        let mut window = Window::new(self.env, self.fetcher, shares);
         for (block, since, bytes) in frontier.to_fetch {
             let mut want = self.want(block, Trust::Final, since);
             want.with_shreds |= Some(block) == next && self.room == Room::Reserve;

@@ -3,7 +3,7 @@
 //! Refused sets do not count against the fetcher's own window. Without this bound, a busy peer would be asked for so
 //! many blocks that it finished none.
 
-use kestrel_broadcast::fetch::WINDOW;
+use kestrel_broadcast::fetch::{Fetcher, WINDOW};
 use kestrel_link::io::env::Env;
 
 pub struct Window {
@@ -14,9 +14,10 @@ pub struct Window {
 
 impl Window {
     /// The window of one lane, if so many `lanes` are fetched.
-    pub fn new(env: &Env, lanes: usize) -> Self {
+    pub fn new(env: &Env, fetcher: &Fetcher, lanes: usize) -> Self {
         let set_bytes = env.cluster.settings().coding.set_bytes();
-        Self { bytes_left: (WINDOW * set_bytes / lanes) as u64, least_bytes: set_bytes as u64 / 2 }
+        let bytes = WINDOW * fetcher.breadth(env.now) * set_bytes;
+        Self { bytes_left: (bytes / lanes) as u64, least_bytes: set_bytes as u64 / 2 }
     }
 
     /// Counts a block of so many `bytes`, and returns whether another may follow it.

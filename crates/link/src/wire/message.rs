@@ -108,6 +108,9 @@ pub struct Probe {
     pub report_for: Option<Slot>,
 }
 
+/// In [`Request::Headers`], this stands for the last set of the peer's latest block in the slots that are asked about.
+pub const ANY_SET: SetId = SetId([0; 32]);
+
 /// What a request asks for.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Request {
@@ -126,7 +129,7 @@ pub enum Request {
     Headers {
         /// The set's slot.
         slot: Slot,
-        /// The set.
+        /// The set, or [`ANY_SET`].
         set: SetId,
         /// The oldest slot of interest.
         oldest: Slot,

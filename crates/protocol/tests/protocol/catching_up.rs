@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use kestrel_protocol::{Body, Counter, Event, Route, ValidatorFile};
+use kestrel_protocol::{ANY_SET, Body, Counter, Event, Message, Request, Route, ValidatorFile};
 use kestrel_shred::{BlockRef, Slot};
 
+use crate::net::traffic::message;
 use crate::net::*;
 
 const LAGGARD: usize = 3;
@@ -72,6 +73,37 @@ fn a_fast_link_brings_5000_small_blocks_a_second() {
         let took = time_until_rooted(&mut net, &chain);
         assert!(took <= ms(1000), "{took:?}, filling in: {fills}");
     }
+}
+
+#[test]
+fn a_long_chain_comes_from_distant_peers_by_many_answers_in_each_round_trip() {
+    let (mut net, chain) = small_blocks(3000);
+    net.distance = |_, _| 50;
+    begin(&mut net, chain[2999], true);
+    // One answer with headers in each round trip would take 4.7 s.
+    let took = time_until_rooted(&mut net, &chain);
+    assert!(took <= ms(1600), "{took:?}");
+}
+
+#[test]
+fn false_headers_of_stretches_cost_only_time() {
+    let (mut net, chain) = small_blocks(600);
+    let (mut guesses, lies) = (Vec::new(), std::rc::Rc::new(std::cell::Cell::new(0)));
+    let counted = lies.clone();
+    net.meddler = Box::new(move |_, _, body| match message(&body) {
+        Some(Message::Request(nonce, Request::Headers { set: ANY_SET, .. })) => {
+            guesses.push(nonce);
+            Some(body)
+        }
+        Some(Message::Headers(nonce, mut headers)) if guesses.contains(&nonce) => {
+            headers.iter_mut().for_each(|it| it.merkle_root = [7; _]);
+            counted.set(counted.get() + 1);
+            Some(Message::Headers(nonce, headers).encode())
+        }
+        _ => Some(body),
+    });
+    begin(&mut net, chain[599], false);
+    assert!(time_until_rooted(&mut net, &chain) <= ms(1000) && lies.get() > 0);
 }
 
 #[test]
