@@ -23,7 +23,7 @@ const STALLED_AFTER: Duration = ms(1500);
 /// A disk hangs if writes have waited this long, and it has finished none. That is a disk fault.
 const HUNG_AFTER: Duration = ms(10_000);
 
-/// Repair asks for no more while this many wait. The rest of the queue is for the sets that it has
+/// Repair asks for no more while this many wait for each shard. The rest of the queue is for the sets that it has
 /// asked for already, and for the blocks that the trees bring.
 const MAX_QUEUED_FOR_REPAIR: usize = 16 << 20;
 
@@ -117,19 +117,19 @@ impl WriteQueue {
     }
 
     /// Whether repair should fetch more.
-    pub fn has_room(&self, now: Time) -> bool {
-        self.has_room_after(self.failed_at, now)
+    pub fn has_room(&self, env: &Env) -> bool {
+        self.has_room_after(self.failed_at, env)
     }
 
     /// The same for the next finalized block during a disk fault. On a full disk the writes of other
     /// blocks never stop failing, so only its own failures hold it back.
-    pub fn may_use_reserve(&self, now: Time) -> bool {
-        self.failed_at.is_some() && self.has_room_after(self.reserve_failed_at, now)
+    pub fn may_use_reserve(&self, env: &Env) -> bool {
+        self.failed_at.is_some() && self.has_room_after(self.reserve_failed_at, env)
     }
 
-    fn has_room_after(&self, failed_at: Option<Time>, now: Time) -> bool {
-        self.queued_bytes < MAX_QUEUED_FOR_REPAIR
-            && failed_at.is_none_or(|at| now > at + FAILURE_BACKOFF)
+    fn has_room_after(&self, failed_at: Option<Time>, env: &Env) -> bool {
+        self.queued_bytes < MAX_QUEUED_FOR_REPAIR * env.width.get()
+            && failed_at.is_none_or(|at| env.now > at + FAILURE_BACKOFF)
     }
 
     /// Lets the block of these sets take the space that the store has set aside.

@@ -123,9 +123,9 @@ impl Ledger {
         let (env, assembly) = (&link.env, &broadcast.ingest.assembly);
         let (now, settings) = (env.now, env.cluster.settings());
         self.write_queue.bulk.breadth = broadcast.fetcher.breadth(now);
-        let may_use_reserve = self.write_queue.may_use_reserve(now)
+        let may_use_reserve = self.write_queue.may_use_reserve(env)
             && self.finality.waits_only_for_blocks(&self.forks);
-        let room = match settings.repair && self.write_queue.has_room(now) {
+        let room = match settings.repair && self.write_queue.has_room(env) {
             true => Room::Live {
                 bulk: self.write_queue.bulk.has_room().map(|it| it || may_use_reserve),
             },
