@@ -59,6 +59,11 @@ pub trait Hook: Send {
         None
     }
 
+    /// Whether the node is to have several shards at this time; `None` leaves that to its load, or to its config.
+    fn wants_shards(&mut self, _now: Time) -> Option<bool> {
+        None
+    }
+
     /// Called for each event, before the node's clients get it.
     fn event(&mut self, _wire: &mut Wire, _event: &Event) {}
 

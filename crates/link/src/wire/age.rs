@@ -12,11 +12,11 @@ use kestrel_shred::Slot;
 use crate::cluster::Cluster;
 use crate::cluster::epoch::ValidatorIndex;
 use crate::time::Time;
-use crate::wire::datagram::Datagram;
+use crate::wire::datagram::{Enveloped, RawDatagram};
 use crate::wire::freshness::FRESHNESS;
 use crate::wire::message::{Flow, Message, Request};
 use crate::wire::nonce::{Nonce, ProcessClock};
-use crate::wire::packet::{Body, Route};
+use crate::wire::packet::{Body, Route, UnhashedPacket};
 use crate::wire::peer_clocks::{LONGEST_ROUND_TRIP, ToldClocks};
 
 /// What a datagram shows of the time at which it was sent.
@@ -71,29 +71,39 @@ pub struct Ages {
 }
 
 impl Ages {
-    /// The age of the youngest frame of a datagram that `sender` has sealed.
-    pub fn of_datagram(&self, sender: ValidatorIndex, datagram: &Datagram) -> Age {
-        datagram.bodies().map(|body| self.of(sender, body)).min().unwrap_or(Age::Old)
+    /// The age of the youngest frame of a datagram that `sender` has sealed. No shred is hashed.
+    pub fn of_datagram(&self, sender: ValidatorIndex, datagram: &RawDatagram) -> Age {
+        let of_frame = |frame| match UnhashedPacket::parse(datagram.head().sender, frame) {
+            Ok(UnhashedPacket::Bare(bare)) => self.of_slot(bare.shred.place.slot),
+            Ok(UnhashedPacket::Shred { route, shred, .. }) => self.of_shred(route, shred.place().0),
+            Ok(UnhashedPacket::Message { bytes, .. }) => {
+                self.of(sender, &Body::Message(bytes.to_vec().into()))
+            }
+            Err(_) => Age::Old,
+        };
+        datagram.frames().map(of_frame).min().unwrap_or(Age::Old)
     }
 
     /// The age of a `body` that `sender` has sealed.
     pub fn of(&self, sender: ValidatorIndex, body: &Body) -> Age {
         match body {
             Body::Bare(_, shred) => self.of_slot(shred.place().slot),
-            Body::Shred(Route::Repair, shred)
-                if self.asked.contains(shred.signed_header().slot) =>
-            {
-                Age::Recent
-            }
-            // Either may be half of a proof.
-            Body::Shred(Route::Repair | Route::Evidence, _) => Age::Unknown,
-            Body::Shred(_, shred) => self.of_slot(shred.signed_header().slot),
+            Body::Shred(route, shred) => self.of_shred(*route, shred.signed_header().slot),
             // Half of a shred.
             Body::Message(_) if !body.is_control() => Age::Unknown,
             Body::Message(bytes) => match Message::asking_nonce(bytes) {
                 Some(nonce) => self.of_question(nonce),
                 None => Message::parse(bytes).map_or(Age::Old, |it| self.of_message(sender, it)),
             },
+        }
+    }
+
+    fn of_shred(&self, route: Route, slot: Slot) -> Age {
+        match route {
+            Route::Repair if self.asked.contains(slot) => Age::Recent,
+            // Either may be half of a proof.
+            Route::Repair | Route::Evidence => Age::Unknown,
+            _ => self.of_slot(slot),
         }
     }
 

@@ -7,11 +7,13 @@
 //! their thread keeps up, and they leave room for the feed and the answers that this node has asked for.
 //! The same goes for what seems to be a recording, since its MACs are true.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use kestrel_protocol::{
-    Age, Ages, Authenticator, Cluster, Counter, Datagram, Greeting, Link, Precedence, Time,
+    Age, Ages, Authenticator, Cluster, Counter, Datagram, Enveloped, Greeting, Link, Precedence,
+    RawDatagram, Time,
 };
 
 use super::repeats::Repeats;
@@ -115,27 +117,54 @@ impl Filter {
 
     /// The verdict on each datagram.
     pub(super) fn judge(&self, inbox: &Inbox, repeats: &Repeats) -> Vec<Verdict> {
-        let Self { authenticator, cluster, ages, made_at } = self;
-        let packets = Datagram::parse_each(&Vec::from_iter(inbox.datagrams()));
-        let judged = inbox.with_sources().zip(packets).map(|((&source, datagram), packet)| {
-            match packet.map(|it| (authenticator.open(cluster, *made_at, &it), it)) {
-                Ok((Some(sender), it)) => {
-                    Verdict::of(authenticator.precedence(sender)).at_most(
-                        match ages.of_datagram(sender, &it) {
-                            Age::Old => Verdict::RECORDED,
-                            // These are not noted, or a long recording of them would push the recent ones out.
-                            Age::Unknown => Verdict::UNDATED,
-                            Age::Recent if repeats.note(it.head.tag) => Verdict::RECORDED,
-                            Age::Recent => Verdict::PASS,
-                        },
-                    )
-                }
-                Ok((None, _)) => Verdict::junk(Counter::PacketUnauthenticated),
-                Err(why) => Greeting::parse(datagram)
-                    .map(|it| authenticator.precedence_of_greeting(cluster, *made_at, source, &it))
-                    .map_or(Verdict::junk(why.into()), Verdict::of),
+        let (mut verdicts, mut places, mut new) = (Vec::new(), Vec::new(), Vec::new());
+        for (&source, datagram) in inbox.with_sources() {
+            let (verdict, seems_new) = self.judge_head(source, datagram, repeats);
+            if seems_new {
+                places.push(verdicts.len());
+                new.push(datagram);
             }
-        });
-        judged.collect()
+            verdicts.push(verdict);
+        }
+        // Only these are hashed. Copies with altered payloads must not be noted, or the true one would seem a repeat.
+        for (place, datagram) in places.into_iter().zip(Datagram::parse_each(&new)) {
+            let open = |it: &Datagram| self.authenticator.open(&self.cluster, self.made_at, it);
+            verdicts[place] = match datagram {
+                Err(why) => Verdict::junk(why.into()),
+                Ok(it) if open(&it).is_none() => Verdict::junk(Counter::PacketUnauthenticated),
+                Ok(it) if repeats.note(it.head.tag) => verdicts[place].at_most(Verdict::RECORDED),
+                Ok(_) => continue,
+            };
+        }
+        verdicts
+    }
+
+    /// The verdict that needs no hashing, and whether the datagram seems to be recent and no repeat.
+    fn judge_head(
+        &self,
+        source: SocketAddr,
+        datagram: &[u8],
+        repeats: &Repeats,
+    ) -> (Verdict, bool) {
+        let Self { authenticator, cluster, ages, made_at } = self;
+        let datagram = match RawDatagram::parse(datagram) {
+            Ok(it) => it,
+            Err(why) => {
+                let precedence =
+                    |it| authenticator.precedence_of_greeting(cluster, *made_at, source, &it);
+                let greeting = Greeting::parse(datagram).map(precedence);
+                return (greeting.map_or(Verdict::junk(why.into()), Verdict::of), false);
+            }
+        };
+        let Some(sender) = authenticator.open_head(cluster, *made_at, &datagram) else {
+            return (Verdict::junk(Counter::PacketUnauthenticated), false);
+        };
+        let by_sender = Verdict::of(authenticator.precedence(sender));
+        match ages.of_datagram(sender, &datagram) {
+            Age::Recent if !repeats.is_repeat(datagram.head().tag) => (by_sender, true),
+            Age::Recent | Age::Old => (by_sender.at_most(Verdict::RECORDED), false),
+            // These are not noted, or a long recording of them would push the recent ones out.
+            Age::Unknown => (by_sender.at_most(Verdict::UNDATED), false),
+        }
     }
 }

@@ -122,24 +122,32 @@ impl Shards {
         Ok(shards)
     }
 
-    /// Follows the load, and passes on all that `protocol` has for the shards. Call this at the end of each turn.
-    pub(crate) fn end_turn(&mut self, now: Time, protocol: &mut Layers) {
+    /// Follows the load, and passes on all that `protocol` has for the shards. Call this at the end of each turn, with what a
+    /// hook [wants](crate::Hook::wants_shards).
+    pub(crate) fn end_turn(&mut self, now: Time, protocol: &mut Layers, wanted: Option<bool>) {
         if self.flood.is_due(now) {
             self.flood.judge(now, protocol, self.trays.junk());
             self.follow_flood(protocol);
         }
-        if !self.plan.is_fixed && self.plan.width > Width::ONE {
-            self.follow_demand(protocol);
+        if self.plan.width > Width::ONE {
+            let needs_several =
+                wanted.unwrap_or_else(|| self.plan.is_fixed || self.is_demand_high());
+            self.change_width(protocol, needs_several);
         }
         self.deliver(protocol);
     }
 
-    fn follow_demand(&mut self, protocol: &mut Layers) {
+    fn is_demand_high(&mut self) -> bool {
         let now = self.plan.setting.clock.now();
-        let Some(own) = self.meter.take(now) else { return };
-        let of_shards = self.boards.iter().map(|it| it.work_ns.swap(0, Relaxed)).sum();
-        self.demand.note(now, own + Duration::from_nanos(of_shards));
-        match (&self.state, self.demand.is_high(now)) {
+        if let Some(own) = self.meter.take(now) {
+            let of_shards = self.boards.iter().map(|it| it.work_ns.swap(0, Relaxed)).sum();
+            self.demand.note(now, own + Duration::from_nanos(of_shards));
+        }
+        self.demand.is_high(now)
+    }
+
+    fn change_width(&mut self, protocol: &mut Layers, needs_several: bool) {
+        match (&self.state, needs_several) {
             (State::One, true) => match self.widen(protocol) {
                 Ok(()) => tracing::info!(shards = self.count(), "the load needs several shards"),
                 Err(error) => {

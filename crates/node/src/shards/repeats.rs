@@ -62,6 +62,11 @@ impl Repeats {
         self.latest.note(tag.wrapping_mul(self.secret))
     }
 
+    /// The same, without noting it.
+    pub(super) fn is_repeat(&self, tag: u64) -> bool {
+        self.latest.find(tag.wrapping_mul(self.secret)).2 == HONEST_COPIES
+    }
+
     /// Notes `datagrams`, authentic or not, and estimates how many are repeats. It may count a short recording twice.
     pub(super) fn estimate<'a>(&self, datagrams: impl Iterator<Item = &'a [u8]>) -> u64 {
         let weight = |tag: u64| {

@@ -211,6 +211,18 @@ fn a_flood_of_recorded_datagrams_is_noticed_and_leaves_room_for_new_ones() {
     assert!(passed.len() - new.len() < 1024, "{} passed", passed.len());
 }
 
+#[test]
+fn altered_copies_that_come_first_are_junk_and_do_not_make_the_true_datagram_a_repeat() {
+    let mut node = flooded();
+    let (old, new) = (first_wave(&node, Slot(2)), first_wave(&node, Slot(200)));
+    let mut altered = new.clone();
+    altered.iter_mut().for_each(|it| *it.last_mut().unwrap() ^= 1);
+    let passed = node
+        .reader
+        .let_through(&[vec![old; 4].concat(), vec![altered; 3].concat(), new.clone()].concat());
+    assert!(passed[512..] == new);
+}
+
 /// A node in slot 200 that filters a flood.
 fn flooded() -> Loaded {
     let mut node = Loaded::new();

@@ -178,6 +178,37 @@ fn a_busy_node_takes_several_shards_amid_its_blocks_and_gives_them_up_when_it_is
 }
 
 #[test]
+fn nodes_that_keep_changing_their_number_of_shards_lead_relay_and_store_every_block() {
+    /// It has the period in ms, and counts the changes.
+    struct Swing(u64, bool, Arc<AtomicUsize>);
+    impl Hook for Swing {
+        fn for_shard(&self) -> Option<Box<dyn ShardHook>> {
+            Toil::default().for_shard()
+        }
+        fn wants_shards(&mut self, now: Time) -> Option<bool> {
+            let wants = (now.0 / 1_000_000 / self.0).is_multiple_of(2);
+            self.2.fetch_add((std::mem::replace(&mut self.1, wants) != wants).into(), Relaxed);
+            Some(wants)
+        }
+    }
+    let (rig, changes) = (rig_of(Rig::new(4)), Arc::<AtomicUsize>::default());
+    let swinging = |index| {
+        start(&rig, index, 4, Some(Box::new(Swing(2 + 3 * index as u64, true, changes.clone()))))
+    };
+    let nodes = Vec::from_iter((0..4).map(swinging));
+    run(async {
+        for seed in 0..4 {
+            pass_a_block(&nodes[0], &nodes, seed).await?;
+        }
+        for node in &nodes[1..] {
+            assert_eq!(node.stats().await?.protocol[Counter::RebuiltSets], 4 * 16);
+        }
+        assert!(changes.load(Relaxed) >= 8);
+        Ok(())
+    });
+}
+
+#[test]
 fn a_flood_that_is_aimed_at_one_shard_is_dropped_before_it_gets_there() {
     /// It counts the junk that a shard is given.
     #[derive(Clone, Default)]

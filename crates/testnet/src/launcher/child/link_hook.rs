@@ -12,8 +12,9 @@ use kestrel_protocol::{
     Cluster, Greeting, Parcel, Time, Train, Transmit, Uncached, ValidatorIndex,
 };
 use kestrel_scenario::link::Network;
+use kestrel_scenario::rng;
 use kestrel_scenario::script::Script;
-use kestrel_scenario::time::{Micros, NEVER};
+use kestrel_scenario::time::{self, Micros, NEVER};
 use tokio::sync::mpsc::UnboundedSender;
 
 use super::ChildMessage;
@@ -24,6 +25,8 @@ pub(super) struct LinkHook {
     medium: Medium,
     adversary: Option<Adversary>,
     throttle: Option<Throttle>,
+    /// How long the node has one shard, and then several, if the scenario swings it.
+    swing: Option<Micros>,
     /// Guests and greetings go by address. One that is not here is outside the scenario's network.
     node_at: BTreeMap<SocketAddr, usize>,
     notes: UnboundedSender<ChildMessage>,
@@ -41,10 +44,18 @@ impl LinkHook {
         let network = Network::new(script.clone());
         let adversary = Adversary::new(script, &Arc::new(cluster.clone()), node, &Uncached, now);
         let throttle = Throttle::new(script, node);
-        (!network.is_transparent() || adversary.is_some() || throttle.is_some()).then(|| Self {
+        let mut rng = rng::stream(script.scenario.seed, "swing", node as u64);
+        let swing = script
+            .scenario
+            .validators
+            .shard_swing_ms
+            .map(|it| time::from_ms(it * (0.5 + rng.f64())));
+        let is_plain = adversary.is_none() && throttle.is_none() && swing.is_none();
+        (!network.is_transparent() || !is_plain).then(|| Self {
             medium: Medium::new(Shared::new(script, network, cluster, node)),
             adversary,
             throttle,
+            swing,
             node_at: cluster.indices().map(|it| (cluster.address(it, Time(0)), it.get())).collect(),
             notes,
         })
@@ -90,6 +101,10 @@ impl Hook for LinkHook {
     fn for_shard(&self) -> Option<Box<dyn ShardHook>> {
         let is_plain = self.adversary.is_none() && self.throttle.is_none();
         is_plain.then(|| Box::new(Medium::new(self.shared())) as _)
+    }
+
+    fn wants_shards(&mut self, now: Time) -> Option<bool> {
+        Some(self.medium.shared.micros(now).div_euclid(self.swing?) % 2 == 0)
     }
 
     fn outgoing(&mut self, wire: &mut Wire, sent: Transmit) {
