@@ -14,6 +14,7 @@ use kestrel_link::wire::packet::{Route, UnhashedBarePacket};
 use kestrel_shred::{Header, Place, SetId, Shred, Slot, Unhashed, VerifiedHeader, VerifiedShred};
 
 use crate::partial_set::{InsertOutcome, PartialSet};
+use crate::router::Shared;
 use crate::seam::{Arrivals, Progress, SetKey};
 use crate::slabs::Slabs;
 
@@ -21,9 +22,6 @@ use crate::slabs::Slabs;
 /// the garblers. A leader that codes every set badly would otherwise cost each node several slots
 /// of CPU time.
 const MOST_QUICK_SEARCHES: usize = 8;
-
-/// Several shards divide those, but each has at least this many.
-const FEWEST_QUICK_SEARCHES: usize = 2;
 
 #[expect(clippy::large_enum_variant, reason = "a box would cost each shred one more cache miss")]
 enum Stage {
@@ -113,8 +111,8 @@ impl Changed {
 struct SlotSets {
     /// By set number, the versions of that set. There is one, unless the leader equivocated.
     places: Vec<Vec<Gathering>>,
-    /// How many of its sets have begun to search for garbled shreds.
-    searches: usize,
+    /// How many of its sets have begun to search for garbled shreds, in any shard; `None` until one has in this.
+    searches: Option<Shared<usize>>,
 }
 
 impl SlotSets {
@@ -145,15 +143,18 @@ impl SlotSets {
     /// Slows a search that a set has just begun by this `outcome`, if the slot has had too many.
     fn limit_searches(
         &mut self,
-        SetKey { number, id, .. }: SetKey,
+        SetKey { slot, number, id }: SetKey,
         outcome: &InsertOutcome,
-        most: usize,
+        searches: &Shared<BTreeMap<Slot, Shared<usize>>>,
     ) {
         if !matches!(outcome, InsertOutcome::Garbled) {
             return;
         }
-        self.searches += 1;
-        if self.searches > most
+        let searches =
+            self.searches.get_or_insert_with(|| searches.lock().entry(slot).or_default().clone());
+        *searches.lock() += 1;
+        let is_beyond = *searches.lock() > MOST_QUICK_SEARCHES;
+        if is_beyond
             && let Some(Stage::Partial(partial)) = self.get_mut(number, id).map(|it| &mut it.stage)
         {
             partial.search_slowly();
@@ -162,33 +163,28 @@ impl SlotSets {
 }
 
 /// The sets of the slots that are live, and of those that are being repaired.
+#[derive(Default)]
 pub(crate) struct Sets {
     slots: BTreeMap<Slot, SlotSets>,
     slabs: Slabs,
     changed: Changed,
-    /// How many sets of a slot may search at full speed here.
-    quick_searches: usize,
-}
-
-impl Default for Sets {
-    fn default() -> Self {
-        let (slots, slabs, changed) = Default::default();
-        Self { slots, slabs, changed, quick_searches: MOST_QUICK_SEARCHES }
-    }
+    /// Where the node's shards find each slot's count of searches, for as long as one of them has it.
+    searches: Shared<BTreeMap<Slot, Shared<usize>>>,
 }
 
 impl Sets {
     /// Divides the sets among `width` shards. Their progress must have been taken.
     pub(crate) fn split(&mut self, cluster: &Cluster, width: Width) -> Vec<Self> {
-        let quick_searches = FEWEST_QUICK_SEARCHES.max(MOST_QUICK_SEARCHES / width.get());
-        let mut parts =
-            Vec::from_iter((0..width.get()).map(|_| Self { quick_searches, ..Self::default() }));
+        let mut parts = Vec::from_iter(
+            (0..width.get()).map(|_| Self { searches: self.searches.clone(), ..Self::default() }),
+        );
         for (slot, sets) in std::mem::take(&mut self.slots) {
             for (number, versions) in
                 sets.places.into_iter().enumerate().filter(|it| !it.1.is_empty())
             {
                 let part = &mut parts[Class::of_set(cluster, slot, number as u16).shard(width)];
-                let places = &mut part.slots.entry(slot).or_default().places;
+                let SlotSets { places, searches } = part.slots.entry(slot).or_default();
+                searches.clone_from(&sets.searches);
                 places.resize_with(number, Vec::new);
                 places.push(versions);
             }
@@ -200,7 +196,7 @@ impl Sets {
     pub(crate) fn merge(&mut self, part: Self) {
         for (slot, theirs) in part.slots {
             let own = self.slots.entry(slot).or_default();
-            own.searches += theirs.searches;
+            own.searches = own.searches.take().or(theirs.searches);
             own.places.resize_with(own.places.len().max(theirs.places.len()), Vec::new);
             own.places.iter_mut().zip(theirs.places).for_each(|(own, theirs)| own.extend(theirs));
         }
@@ -274,6 +270,7 @@ impl Sets {
     /// Lets the bound on slabs follow the traffic. It is due once in each of the link's sweeps.
     pub(crate) fn sweep(&mut self) {
         self.slabs.sweep();
+        self.searches.lock().retain(|_, it| it.has_other_holder());
     }
 
     fn versions(&self, slot: Slot, number: u16) -> &[Gathering] {
@@ -367,7 +364,7 @@ impl Sets {
         let outcome = set.insert(env, &mut self.changed, (route, index), |partial, header| {
             partial.insert_verified(env, out, header, shred)
         });
-        sets.limit_searches(key, &outcome, self.quick_searches);
+        sets.limit_searches(key, &outcome, &self.searches);
         outcome
     }
 
@@ -413,7 +410,7 @@ impl Sets {
         let outcome = set.insert(env, &mut self.changed, (route, index), |partial, header| {
             partial.insert_bare(env, out, &self.slabs, header, bare, vetted_from)
         });
-        sets.limit_searches(SetKey { slot, number, id }, &outcome, self.quick_searches);
+        sets.limit_searches(SetKey { slot, number, id }, &outcome, &self.searches);
         Some(outcome)
     }
 

@@ -392,7 +392,8 @@ fn a_node_that_has_banned_a_garbler_can_use_a_first_wave_whose_map_it_has_missed
 
 #[test]
 fn bare_shreds_cost_no_allocation_each_whether_they_come_before_their_header_or_after() {
-    let mut scene = Scene::new();
+    // Shards that are stepped are given a copy of each datagram. Those on threads read it in place, as this one does.
+    let mut scene = Scene::among(Net::with_shards(file(vec![1; 10]), None));
     let datagrams = Vec::from_iter((1..128).map(|index| {
         let body = if index == 30 { scene.whole(0, index) } else { scene.bare(0, index) };
         scene.datagram(scene.parent(0, index), body)
