@@ -28,6 +28,7 @@ mod want;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use kestrel_link::beat;
 use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::env::Env;
 use kestrel_link::io::outcome::DropReason;
@@ -54,8 +55,14 @@ const ROUND_DELAY: Duration = ms(3);
 /// visit takes. A node that is short of processor time lacks many sets, and must not spend that time on looking for them.
 const REST_PER_VISIT: Duration = Duration::from_micros(5);
 
+/// A node with many blocks always has some that are out of order, and places that will stay empty. While the client waits for no
+/// block, its rounds are this many long beats apart.
+const BEATS_TO_A_ROUND: u32 = 5;
+
 #[derive(Default)]
 pub struct Fetcher {
+    /// No round is needed before this, unless the client comes to wait.
+    unhurried_until: Time,
     wake_at: Time,
     latest_round: Time,
     rests_until: Time,
@@ -172,7 +179,7 @@ impl Fetcher {
 /// Rounds, and the answers to their requests.
 impl Fetcher {
     pub fn wake_at(&self) -> Time {
-        self.wake_at.max(self.rests_until)
+        self.wake_at.max(self.rests_until).max(self.unhurried_until)
     }
 
     /// Runs one round: finds what is lacking, most important first, and sends the requests that are due. Returns the orders
@@ -189,6 +196,9 @@ impl Fetcher {
         self.requests.pace.end_round();
         self.wake_at = self.wake_at.min(wake_at).max(env.now + ROUND_DELAY);
         self.latest_round = env.now;
+        let is_awaited = |it: &Want| it.trust >= Trust::Backed || it.class == Class::Bulk;
+        let is_unhurried = beat::is_long(env.beat) && !self.plan.wants.iter().any(is_awaited);
+        self.unhurried_until = env.now + env.beat * BEATS_TO_A_ROUND * u32::from(is_unhurried);
         // A longer rest leaves some of the pace unused, which is right only while repair has to give way.
         let rest = (REST_PER_VISIT * visited as u32).min(pace::BURST);
         self.rests_until = env.now + rest.div_f64(out.gauge.strict_slow_start(env.now).sqrt());
@@ -222,6 +232,7 @@ impl Fetcher {
 
     /// Schedules a round for as soon as the last one allows, because the client waits.
     pub fn hasten_round(&mut self, now: Time) {
+        self.unhurried_until = now;
         self.wake_at = self.wake_at.min(now.max(self.latest_round + ROUND_DELAY));
     }
 
