@@ -4,10 +4,12 @@ use std::fs;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
 
 use kestrel_protocol::{Recovered, StoreReader, Write};
 use kestrel_shred::{ClusterId, Lane, Slot};
 use kestrel_store::{Error, OsDisk, Reader, Recovery, Scrubber, Store};
+use kestrel_testkit::FrailDisk;
 use tempfile::tempdir;
 
 use crate::blocks::{Block, CLUSTER, SET, apply, chain, leader, prune, root, store_rooted};
@@ -31,6 +33,23 @@ fn a_set_is_readable_at_once_and_a_block_only_when_it_is_claimed() {
     assert_eq!(reader.blocks(Slot(5)), [block.info.block.id]);
     let sets: Result<Vec<_>, _> = reader.block_sets(block.info.block).unwrap().collect();
     assert_eq!(sets.unwrap(), block.sets);
+}
+
+#[test]
+fn memory_gives_a_block_only_while_it_is_a_fork_and_all_its_sets_are_recent() {
+    let (disk, start) = (FrailDisk::default(), Instant::now());
+    disk.machine().now = Some(start);
+    let mut store = kestrel_testkit::open_store(Arc::new(disk.clone()), "/node".as_ref(), CLUSTER);
+    store.set_cache_bytes(4 * SET);
+    let [won, lost, old] = [5, 6, 7].map(|slot| Block::new(slot, None, SET + 1));
+    let reader = store.reader();
+    let recent = |block: &Block| reader.recent_fork(block.info.block);
+    apply(&mut store, &[won.writes(), lost.writes(), old.set_writes()].concat());
+    assert_eq!([&won, &old].map(recent), [Some((won.info, won.sets.clone())), None]);
+    apply(&mut store, &[old.claim(), root([&won]), prune([&lost])]);
+    assert_eq!([&won, &lost, &old].map(|it| recent(it).is_some()), [false, false, true]);
+    disk.machine().now = Some(start + Duration::from_secs(1));
+    assert_eq!(recent(&old), None);
 }
 
 #[test]
