@@ -148,6 +148,9 @@ pub(crate) struct Scrub {
     bytes_per_second: u64,
     /// The least pause after the present round.
     pause: Duration,
+    /// What that round has checked, and how much of this or of what it has read has been paid for by rests.
+    checked: u64,
+    paid: u64,
 }
 
 impl Scrub {
@@ -158,6 +161,8 @@ impl Scrub {
             reader,
             bytes_per_second,
             pause: SCRUB_PAUSE,
+            checked: 0,
+            paid: 0,
         }
     }
 
@@ -167,7 +172,9 @@ impl Scrub {
         let (mut bytes, mut counted, started) = (0, 0, now());
         while counted < SCRUB_STEP_BYTES.min(self.bytes_per_second) {
             let read = self.scrubber.step();
-            (bytes, counted) = (bytes + read, counted + read.max(SCRUB_MIN_BYTES));
+            (bytes, self.checked) = (bytes + read, self.checked + read.max(SCRUB_MIN_BYTES));
+            counted =
+                self.checked.max(self.scrubber.chunk_bytes()).saturating_sub(self.paid).max(1);
             if self.scrubber.is_between_rounds() {
                 break;
             }
@@ -178,8 +185,10 @@ impl Scrub {
         let rest = Duration::from_secs_f64(counted as f64 / self.bytes_per_second as f64);
         let rest = rest.mul_f64(scrub_slowdown(counted, now() - started));
         if !self.scrubber.is_between_rounds() {
+            self.paid += counted;
             return rest;
         }
+        (self.checked, self.paid) = (0, 0);
         let longer = (2 * self.pause).min(LONGEST_SCRUB_PAUSE);
         rest.max(std::mem::replace(&mut self.pause, longer))
     }
@@ -239,6 +248,31 @@ mod tests {
         let (mut scrub, now) = (Scrub::new(store.reader(), 2_000_000), Instant::now());
         let rests = [(); 7].map(|()| scrub.step(&Reporter(Arc::new(drop)), || now).as_secs());
         assert_eq!(rests, [2, 4, 8, 16, 32, 60, 60]);
+    }
+
+    // Bug 2620.
+    #[test]
+    fn the_scrub_reads_no_faster_than_its_pace_among_small_blocks_of_a_busy_node() {
+        let (id, key) = (ClusterId([1; 32]), SecretKey::from_seed([1; 32]));
+        let disk = Arc::new(FrailDisk::default());
+        let mut store = kestrel_testkit::open_store(disk.clone(), "/node".as_ref(), id);
+        let mut slots = (0..).map(Slot);
+        for commit in 0..400 {
+            let blocks = slots.by_ref().take(if commit % 4 == 0 { 1 } else { 12 });
+            let writes = Vec::from_iter(blocks.flat_map(|slot| {
+                let mut cut = Shredder::new(id, key.clone(), CodingRule::default(), slot, None);
+                let set = cut.next_set(&[1; 2000]).set();
+                let block = set.header().block().unwrap();
+                let info = BlockInfo { block, parent: None, len: 2000, signer: key.public() };
+                [Write::Set(set), Write::Block(info, vec![block.id.into()], None)]
+            }));
+            assert!(store.apply(&writes).iter().all(Result::is_ok));
+        }
+        let (mut scrub, now) = (Scrub::new(store.reader(), 2_000_000), Instant::now());
+        disk.machine().bytes_read = 0;
+        let rests = [(); 5].map(|()| scrub.step(&Reporter(Arc::new(drop)), || now));
+        let pace = disk.machine().bytes_read as f64 / rests.iter().sum::<Duration>().as_secs_f64();
+        assert!((1e6..2.1e6).contains(&pace), "{pace} B/s");
     }
 
     // Bug 132.

@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -27,17 +28,29 @@ const KEPT_CHUNKS: usize = 16;
 pub struct Chunks {
     shared: Arc<Shared>,
     kept: Mutex<Cache<Position, Result<Bytes>>>,
+    /// How much has been read from the folder.
+    read_bytes: AtomicU64,
 }
 
 impl Chunks {
     pub fn new(shared: Arc<Shared>) -> Arc<Self> {
-        Arc::new(Self { shared, kept: Cache::new(KEPT_CHUNKS * CHUNK as usize).into() })
+        let kept = Cache::new(KEPT_CHUNKS * CHUNK as usize).into();
+        Arc::new(Self { shared, kept, read_bytes: 0.into() })
+    }
+
+    pub fn read_bytes(&self) -> u64 {
+        self.read_bytes.load(Relaxed)
+    }
+
+    fn read_folder(&self, segment: u32, range: Range<u64>) -> Result<Bytes> {
+        let read = self.shared.folder.read_at(segment, range);
+        read.inspect(|it| _ = self.read_bytes.fetch_add(it.len() as u64, Relaxed))
     }
 
     fn chunk(&self, at: Position) -> Result<Bytes> {
         let mut kept = self.kept.lock();
         kept.get(at).unwrap_or_else(|| {
-            let read = self.shared.folder.read_at(at.segment, at.range(CHUNK as usize));
+            let read = self.read_folder(at.segment, at.range(CHUNK as usize));
             kept.insert(at, read.clone(), CHUNK as usize);
             read
         })
@@ -52,7 +65,7 @@ impl Source for Chunks {
         let is_durable =
             u32::try_from(end).is_ok_and(|offset| Position { segment, offset } <= synced);
         if range.is_empty() || end - start > CHUNKS_AT_ONCE * CHUNK || !is_durable {
-            return self.shared.folder.read_at(segment, range);
+            return self.read_folder(segment, range);
         }
         let mut bytes = Vec::new();
         for offset in (start..end).step_by(CHUNK as usize) {

@@ -75,6 +75,12 @@ impl Scrubber {
         block.map_or(0, |link| u64::from(link.info.len)) + pages + PAGE as u64
     }
 
+    /// How many bytes of chunks the present round has read. Among small blocks that can be several times what its steps
+    /// have checked, since the search for a folded frame reads others on its way.
+    pub fn chunk_bytes(&self) -> u64 {
+        self.chunks.read_bytes()
+    }
+
     /// Whether the next step begins a new round.
     pub fn is_between_rounds(&self) -> bool {
         self.queue.is_empty() && self.rooted_until.is_none() && self.files.is_over()
