@@ -19,6 +19,9 @@ use tokio::time::Instant;
 /// The time between probes. Each probe goes to the next host in turn.
 const PROBE_EVERY: Duration = Duration::from_millis(20);
 
+/// Tokio rounds a timer up to a whole millisecond, and then its sleep.
+const TIMER_LATENESS: Micros = 2 * MILLI;
+
 /// Tells the time since genesis.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Clock {
@@ -39,6 +42,15 @@ impl Clock {
     pub async fn sleep_until(self, at: Micros) {
         let after = Duration::from_micros((at - self.reading).max(0) as u64);
         tokio::time::sleep_until(self.read_at + after).await;
+    }
+
+    /// The same for a time from which a wait is measured. It takes a thread for the last moment.
+    pub async fn sleep_until_exactly(self, at: Micros) {
+        self.sleep_until(at - TIMER_LATENESS).await;
+        if self.now() < at {
+            let left = move || Duration::from_micros((at - self.now()).max(0) as u64);
+            _ = tokio::task::spawn_blocking(move || std::thread::sleep(left())).await;
+        }
     }
 }
 

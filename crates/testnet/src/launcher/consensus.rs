@@ -197,11 +197,15 @@ impl Consensus {
         let mut publisher =
             calls.lane(lanes.lane_of(slot)).begin_block(lanes.slot_of(slot), parent);
         let (script, copy) = (run.script.clone(), scripted.clone());
-        let making = tokio::task::spawn_blocking(move || script.contents(&copy, copy.finalized));
-        let Ok(bytes) = making.await else { return };
+        let make = move || script.contents(&copy, copy.finalized);
+        let is_quick = scripted.len <= BYTES_AT_ONCE / 4;
+        let made = if is_quick { Ok(make()) } else { tokio::task::spawn_blocking(make).await };
+        let Ok(bytes) = made else { return };
         let published = async {
             for (due, piece) in run.script.feed(scripted) {
-                run.clock.sleep_until(due).await;
+                if due > run.clock.now() {
+                    run.clock.sleep_until(due).await;
+                }
                 publisher.append(bytes.slice(piece)).await?;
             }
             publisher.finish().await

@@ -14,6 +14,9 @@ use super::progress::Progress;
 /// How often the record is synced. A power cut loses no more than this, plus the time of one sync.
 const SYNC_EVERY: Duration = Duration::from_millis(100);
 
+/// Entries gather for this long, since waking the thread for each would cost more than writing it.
+const GATHERING: Duration = Duration::from_millis(10);
+
 enum Item {
     Entry(Entry, Option<Vec<u8>>),
     Addressed(Vec<u64>),
@@ -72,7 +75,11 @@ impl RecordWriter {
         let mut addressed = Vec::new();
         let mut synced = Instant::now();
         loop {
-            match items.recv_timeout(SYNC_EVERY) {
+            let gathered = |_| {
+                std::thread::sleep(GATHERING);
+                items.recv_timeout(SYNC_EVERY - GATHERING)
+            };
+            match items.try_recv().or_else(gathered) {
                 Ok(Item::Entry(entry, proof)) => self.write(entry, proof),
                 Ok(Item::Addressed(bytes)) => {
                     addressed.resize(addressed.len().max(bytes.len()), 0);

@@ -75,16 +75,22 @@ impl NodeSupervisor {
     /// Follows the node's agenda, then reads its chain back.
     pub async fn play(&mut self) -> io::Result<()> {
         let script = self.run.script.clone();
-        for (at, step) in std::mem::take(&mut self.steps) {
-            self.idle(self.run.clock.sleep_until(at)).await;
-            self.take(step).await?;
+        let clock = self.run.clock;
+        for steps in std::mem::take(&mut self.steps).chunk_by(|one, next| one.0 == next.0) {
+            match steps.iter().any(|it| matches!(it.1, Step::Cue(Cue::Publish(_)))) {
+                true => self.idle(clock.sleep_until_exactly(steps[0].0)).await,
+                false => self.idle(clock.sleep_until(steps[0].0)).await,
+            }
+            for &(_, step) in steps {
+                self.take(step).await?;
+            }
         }
         self.idle(self.run.clock.sleep_until(script.earliest_end())).await;
         let must_catch_up = script.must_catch_up(self.node);
         let tips = script.cut_at(NEVER);
         let has_all = |seen: &SeenEvents| tips.iter().flatten().all(|&it| seen.has_rooted(it));
         if must_catch_up && self.process.is_some() {
-            let (clock, mut seen_events) = (self.run.clock, self.seen_events.subscribe());
+            let mut seen_events = self.seen_events.subscribe();
             let caught_up = async {
                 tokio::select! {
                     _ = seen_events.wait_for(has_all) => {}
