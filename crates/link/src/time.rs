@@ -159,7 +159,7 @@ impl SlotClock {
     /// When `slot` starts.
     pub fn start(&self, slot: Slot) -> Time {
         let SlotTime { first_slot, start, slot_len } = *self.time_of(slot);
-        match start + Duration::from_nanos(nanos(slot_len).saturating_mul(slot.0 - first_slot.0)) {
+        match Time(start.0.saturating_add(nanos(slot_len).saturating_mul(slot.0 - first_slot.0))) {
             Time::NEVER => Time::NEVER,
             start => self.wall.to_monotonic(start),
         }
