@@ -57,7 +57,10 @@ const REST_PER_VISIT: Duration = Duration::from_micros(5);
 
 /// A node with many blocks always has some that are out of order, and places that will stay empty. While the client waits for no
 /// block, its rounds are this many long beats apart.
-const BEATS_TO_A_ROUND: u32 = 5;
+const BEATS_TO_A_ROUND: usize = 5;
+
+/// Otherwise they are a beat apart for each so many open places, which only a node that is failing to keep up has.
+const PLACES_TO_A_BEAT: usize = 200;
 
 #[derive(Default)]
 pub struct Fetcher {
@@ -197,8 +200,12 @@ impl Fetcher {
         self.wake_at = self.wake_at.min(wake_at).max(env.now + ROUND_DELAY);
         self.latest_round = env.now;
         let is_awaited = |it: &Want| it.trust >= Trust::Backed || it.class == Class::Bulk;
-        let is_unhurried = beat::is_long(env.beat) && !self.plan.wants.iter().any(is_awaited);
-        self.unhurried_until = env.now + env.beat * BEATS_TO_A_ROUND * u32::from(is_unhurried);
+        let beats = match self.plan.wants.iter().any(is_awaited) {
+            _ if !beat::is_long(env.beat) => 0,
+            true => self.plan.places.as_ref().map_or(0, Vec::len) / PLACES_TO_A_BEAT,
+            false => BEATS_TO_A_ROUND,
+        };
+        self.unhurried_until = env.now + env.beat * beats.min(BEATS_TO_A_ROUND) as u32;
         // A longer rest leaves some of the pace unused, which is right only while repair has to give way.
         let rest = (REST_PER_VISIT * visited as u32).min(pace::BURST);
         self.rests_until = env.now + rest.div_f64(out.gauge.strict_slow_start(env.now).sqrt());

@@ -263,9 +263,13 @@ impl<'a> Round<'a> {
         }
         for (slot, class) in self.plan.places(self.env) {
             self.visited += 1;
-            let is_taken = self.takes(class, self.assembly.sets(slot).next().is_some());
-            if is_taken && self.has_come(self.timing.not_before(slot)) {
+            let is_seen = self.assembly.sets(slot).next().is_some();
+            if !self.takes(class, is_seen) || !self.has_come(self.timing.not_before(slot)) {
+                continue;
+            } else if is_seen || !self.timing.goes_by_its_end(slot) {
                 self.place(slot);
+            } else if self.steps > 0 && self.env.signer(slot).is_ok() {
+                self.unseen.push(slot);
             }
         }
         self.look_for_unseen_blocks();
@@ -328,9 +332,12 @@ impl<'a> Round<'a> {
             let first = Slot(places[0].0 / size * size);
             let last = Slot(first.0.saturating_add(size - 1));
             let was_repaired =
-                |it| self.assembly.sets(Slot(it)).next_back().is_some_and(|set| set.repaired);
+                |it| self.assembly.sets(it).next_back().is_some_and(|set| set.repaired);
             let is_behind = |&it: &Slot| self.timing.fed(it).is_behind;
-            if size == 1 || places.iter().any(is_behind) || (first.0..=last.0).any(was_repaired) {
+            if size == 1
+                || places.iter().any(is_behind)
+                || self.assembly.slots_in(first..=last).any(was_repaired)
+            {
                 places.iter().for_each(|&it| {
                     self.ask_until_refused(RequestKey::Tail(it), Request::Tail(it))
                 });

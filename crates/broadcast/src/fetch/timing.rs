@@ -67,6 +67,13 @@ impl Timing<'_> {
             && self.assembly.fed_by_tree(want.block.slot) < self.env.started
     }
 
+    /// Whether a place of which nothing has come is overdue from [`Self::not_before`] on.
+    pub(super) fn goes_by_its_end(&self, slot: Slot) -> bool {
+        !self.is_following
+            && !self.feed.contains_key(&slot)
+            && !self.env.cluster.clock().has_long_slots()
+    }
+
     /// Nothing is asked for by its place before this time, which is quick to work out.
     pub(super) fn not_before(&self, slot: Slot) -> Time {
         match self.feed.contains_key(&slot) || self.env.cluster.clock().has_long_slots() {
