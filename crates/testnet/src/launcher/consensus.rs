@@ -33,7 +33,7 @@ const READ_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Small blocks that wait to be read are asked for together, up to so many and so many bytes. Their calls then share the
 /// wake-ups and the system calls at both ends.
-const READS_AT_ONCE: usize = 16;
+const READS_AT_ONCE: usize = 64;
 const BYTES_AT_ONCE: usize = 1 << 20;
 
 /// A block that completes later than this after its slot's end is taken as a sign of a busy disk.
