@@ -9,7 +9,7 @@ const PROCESS_BIT: u64 = 1 << 63;
 ///
 /// It is the time at which the sender asked, made unique. So the receiver can tell a fresh request
 /// from a replayed one, and the sender can time the round trip.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Nonce(pub u64);
 
 impl Nonce {

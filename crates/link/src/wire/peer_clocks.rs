@@ -8,7 +8,7 @@
 //! delivered, and a replay may have drawn the `Clock`. This node's own clocks cannot rule that out, since they may stand
 //! still while a virtual machine is suspended.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -49,7 +49,7 @@ impl ToldClocks {
 pub struct PeerClocks {
     pub(crate) clocks: ToldClocks,
     /// The messages that may yet draw a `Clock`, as they were made, by their nonces on the wire.
-    unanswered: BTreeMap<(ValidatorIndex, Nonce), Bytes>,
+    unanswered: FxHashMap<(ValidatorIndex, Nonce), Bytes>,
     /// When each of those, and of some that have been answered, was sent; the oldest first. Votes have the
     /// second queue, since they can be so many that they would push the others out.
     sent: [VecDeque<(Time, (ValidatorIndex, Nonce))>; 2],
@@ -141,7 +141,7 @@ impl PeerClocks {
 
     pub(crate) fn forget_peer(&mut self, peer: ValidatorIndex) {
         self.clocks.0.remove(&peer);
-        self.unanswered.extract_if((peer, Nonce(0))..=(peer, Nonce(u64::MAX)), |_, _| true).count();
+        self.unanswered.retain(|&(to, _), _| to != peer);
     }
 
     pub fn sweep(&mut self, now: Time) {
