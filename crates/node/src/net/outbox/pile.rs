@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kestrel_protocol::{Batching, Class, SendRank, Train};
+use kestrel_protocol::{Batching, Body, Class, Message, SendRank, Train};
 use rustc_hash::FxHashMap;
 
 use super::Destination;
@@ -29,9 +29,15 @@ impl Datagrams {
     }
 
     /// Whether they may overtake others. Shreds may not, or the receiver would take the overtaken ones for repeats (W4).
+    /// Nor may relay maps, since sending all members theirs would keep a leader's packet thread for tens of milliseconds.
     pub(super) fn is_express(&self) -> bool {
         match self {
-            Self::Train(train) => train.rank != SendRank::Bulk && train.class() == Class::MESSAGES,
+            Self::Train(train) => {
+                let is_map = |it: &Body| matches!(it, Body::Message(it) if Message::relay_map_slot(it).is_some());
+                train.rank != SendRank::Bulk
+                    && train.class() == Class::MESSAGES
+                    && !train.bodies().all(is_map)
+            }
             Self::Raw(bytes) => Class::of_shreds_in(bytes).is_none(),
         }
     }
