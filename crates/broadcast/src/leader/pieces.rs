@@ -8,8 +8,9 @@ use bytes::{Buf, Bytes};
 use kestrel_plane::leading::{Ticket, Uncoded};
 use kestrel_shred::{CodingRule, EncodedSet, PAYLOAD_BYTES, SetBytes};
 
-/// How many of the next pieces may be coded ahead. It is two long batches, and bounds the parity that waits to 4 MB.
-const AHEAD: usize = 32;
+/// How many of the next pieces may be coded ahead. A block of 8 MB is then coded while its slot is being recorded, and no
+/// more parity than that waits.
+const AHEAD: usize = 64;
 
 enum Piece {
     Uncoded(Uncoded),

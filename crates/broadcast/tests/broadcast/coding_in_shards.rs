@@ -1,6 +1,6 @@
 //! A leader whose sets are coded by its shards, and come back late and in any order.
 
-use kestrel_protocol::{Counter, Delivery, Remote, Width};
+use kestrel_protocol::{Counter, Delivery, Remote, ValidatorFile, Width};
 use kestrel_shred::{CodingRule, Slot};
 
 use crate::net::{Net, bytes, file, id_of, seed};
@@ -16,7 +16,8 @@ struct Leader {
 impl Leader {
     /// It is one slot early, so it signs nothing yet.
     fn new() -> Self {
-        let mut net = Net::with_shards(file([1, 0, 0]), None);
+        let file = ValidatorFile { max_block_bytes: 10_000_000, ..file([1, 0, 0]) };
+        let mut net = Net::with_shards(file, None);
         net.run_to_slot(SLOT.0 - 1);
         let shards = net.with(0, |node, _| node.split(Width::new(4).unwrap(), false));
         Self { net, shards }
@@ -66,7 +67,7 @@ impl Leader {
 fn a_block_is_the_same_in_whatever_order_its_sets_are_coded_and_few_are_coded_ahead() {
     let set_bytes = CodingRule::default().set_bytes();
     for chunk_len in [100_000, 300_000, usize::MAX] {
-        for (len, ahead) in [(2 * set_bytes, 2), (40 * set_bytes + 5, 32)] {
+        for (len, ahead) in [(2 * set_bytes, 2), (70 * set_bytes + 5, 64)] {
             let (mut leader, block) = (Leader::new(), bytes(len, 1));
             leader.begin(&block, chunk_len);
             leader.net.with(0, |node, now| node.finish_block(now, SLOT)).unwrap();
