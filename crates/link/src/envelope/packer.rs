@@ -96,9 +96,11 @@ impl Packer {
         }
         let mut latest = None::<Model>;
         for (kind @ (to, rank, batching), first) in self.firsts.drain(..) {
-            let theirs =
-                (!to.is_guest()).then(|| self.lines.read(to, |it| it.width).unwrap_or_default());
-            let width = theirs.map_or_else(|| self.lines.guest_width(to), |it| it.max(own_width));
+            let theirs = match to.is_guest() {
+                true => self.lines.guest_width(to),
+                false => self.lines.read(to, |it| it.width).unwrap_or_default(),
+            };
+            let width = theirs.max(own_width);
             let path = Path { size: load.parcels[first].size, width, batching };
             let parcels =
                 |first| std::iter::successors(Some(first), |&place: &usize| self.next[place]);
