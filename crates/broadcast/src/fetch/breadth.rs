@@ -6,15 +6,16 @@
 
 use std::time::Duration;
 
-use kestrel_link::time::Time;
+use kestrel_link::time::{Time, ms};
 
 use crate::fetch::round::WINDOW;
 
 /// The window is at most so many times [`WINDOW`], which carries 500 MB/s over a round trip of 100 ms.
 const GREATEST: usize = 4;
 
-/// It holds what has been stored in so many timeouts of a request, which allows for one repeat and for the store.
-const TIMEOUTS: u32 = 4;
+/// It holds what has been stored in so many round trips, which allows for headers and repeats, and in the store's time.
+const ROUND_TRIPS: u32 = 5;
+const STORING_TIME: Duration = ms(30);
 
 #[derive(Default)]
 pub(super) struct Breadth {
@@ -25,9 +26,10 @@ pub(super) struct Breadth {
 }
 
 impl Breadth {
-    /// Notes the timeout of a peer that has just answered.
-    pub(super) fn note_timeout(&mut self, timeout: Duration) {
-        self.span = TIMEOUTS * timeout;
+    /// Notes the least round trip of a peer that has just made a set whole.
+    pub(super) fn note_round_trip(&mut self, round_trip: Duration) {
+        let span = ROUND_TRIPS * round_trip + STORING_TIME;
+        self.span = (7 * self.span + span) / 8;
     }
 
     pub(super) fn note_stored(&mut self, now: Time) {

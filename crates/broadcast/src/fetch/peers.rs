@@ -10,6 +10,8 @@ use kestrel_link::time::ms;
 
 use kestrel_link::io::outputs::Outputs;
 
+use crate::serve::MAX_OPEN_QUERIES_PER_PEER;
+
 /// The most peers whose round trips are remembered.
 const REMEMBERED: usize = 32;
 
@@ -70,6 +72,11 @@ impl Peers {
         two.into_iter().min_by_key(|known| known.cost()).map(|known| known.peer)
     }
 
+    /// How many requests may go at once. A peer refuses those that its queue has no room for, and the draw is uneven.
+    pub(super) fn room(&self) -> usize {
+        self.known.len().max(1) * MAX_OPEN_QUERIES_PER_PEER / 2
+    }
+
     /// How long to wait for `peer` to answer.
     pub(super) fn timeout(&self, peer: ValidatorIndex) -> Duration {
         let known = self.known.iter().find(|known| known.peer == peer);
@@ -80,6 +87,11 @@ impl Peers {
     /// The shortest time in which `peer` has answered, if it is remembered.
     pub(super) fn fastest(&self, peer: ValidatorIndex) -> Option<Duration> {
         self.known.iter().find(|known| known.peer == peer).map(|known| known.fastest)
+    }
+
+    /// The same for the nearest of them.
+    pub(super) fn nearest(&self) -> Duration {
+        self.known.iter().map(|known| known.fastest).min().unwrap_or_default()
     }
 
     /// A peer that has never answered is taken to be at most twice as far as the farthest that has.

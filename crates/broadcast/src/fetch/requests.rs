@@ -190,6 +190,8 @@ pub(super) struct Requests {
     pub(super) search: Search,
     pub(super) pace: Pace,
     pub(super) breadth: Breadth,
+    /// How many more requests for bulk blocks this round may send.
+    bulk_room: usize,
     holder: Option<Holder>,
     /// For the slots of lacking parents, a leader that has built on them.
     pub(super) builders: BTreeMap<Slot, ValidatorIndex>,
@@ -208,6 +210,7 @@ impl Default for Requests {
             search,
             pace,
             breadth: Breadth::default(),
+            bulk_room: 0,
             holder: None,
             builders: BTreeMap::new(),
             delivery: INITIAL_DELIVERY,
@@ -235,9 +238,10 @@ impl Requests {
         self.attempts.get(&key).is_some_and(|attempt| !attempt.awaited.is_empty())
     }
 
-    /// Until when more of the answer to the last attempt may come, if that is after `now`.
+    /// Until when the answer to the last attempt is waited for, if none of it has come and that is after `now`.
     pub(super) fn is_coming_until(&self, now: Time, key: RequestKey) -> Option<Time> {
-        self.attempts.get(&key).map(|attempt| attempt.retry_at).filter(|&it| now < it)
+        let attempt = self.attempts.get(&key).filter(|it| it.packets_got == 0)?;
+        Some(attempt.retry_at).filter(|&it| now < it)
     }
 
     /// Whether no peer has answered the last attempt at all.
@@ -285,6 +289,9 @@ impl Requests {
             }
             // A request that waits for the pace keeps its record, and so its place in line.
             attempt.retry_at = env.now;
+        }
+        if class == Class::Bulk && self.bulk_room == 0 {
+            return env.now;
         }
         if let Request::Shreds { count, held, .. } = &mut request
             && held.count() == 0
@@ -339,6 +346,8 @@ impl Requests {
         }
         asked.sort();
         asked.dedup();
+        self.bulk_room =
+            self.bulk_room.saturating_sub(asked.len() * usize::from(class == Class::Bulk));
         let wait =
             asked.iter().map(|&peer| self.peers.timeout(peer)).min().unwrap_or(LONGEST_ATTEMPT);
         let (nonce, retry_at) = (out.nonce(env), env.now + wait + attempt.backoff());
@@ -545,10 +554,8 @@ impl Requests {
         if attempt.packets_got < attempt.packets_asked {
             self.delivery = (self.delivery + DELIVERY_RECOVERY).min(1.0);
         }
-        if let Some(&peer) = attempt.asked.first() {
-            self.breadth.note_timeout(self.peers.timeout(peer));
-        }
         if let Some(fastest) = attempt.asked.iter().filter_map(|&it| self.peers.fastest(it)).min() {
+            self.breadth.note_round_trip(fastest);
             let queueing = (now - attempt.nonce.time()).saturating_sub(fastest);
             self.pace.earn(attempt.packets_got.min(attempt.packets_asked), queueing, self.delivery);
         }
@@ -588,7 +595,8 @@ impl Requests {
     }
 
     /// Forgets the requests that have not been pursued lately, and a holder that has gone quiet.
-    pub(super) fn sweep(&mut self, now: Time) {
+    pub(super) fn begin_round(&mut self, now: Time) {
+        self.bulk_room = self.peers.room();
         self.attempts.retain(|_, attempt| now < attempt.retry_at + ATTEMPT_LIFETIME);
         while let Some(first) = self.keys.first_entry()
             && self.attempts.get(first.get()).is_none_or(|attempt| attempt.nonce != *first.key())

@@ -477,7 +477,8 @@ impl<'a> Round<'a> {
 
     /// Asks for the stretches of the chain before `slot`. Returns whether the one that has `slot` is on its way.
     fn trace_ahead(&mut self, slot: Slot, terms: Terms) -> bool {
-        let stretches = self.catalogue.density.stretches(self.env, slot, terms.headers_from);
+        let (way, round_trip) = ((slot, terms.headers_from), self.requests.peers.nearest());
+        let stretches = self.catalogue.density.stretches(self.env, way, round_trip);
         let Some((&(own, _), earlier)) = stretches.split_first() else { return false };
         let key = |last| RequestKey::Headers(last, ANY_SET);
         let unasked = earlier.iter().filter(|it| !self.requests.is_open(key(it.0)));

@@ -4,14 +4,14 @@
 //! the headers of whatever chain it has in a *stretch* of slots. Those go into the catalogue, and count only once a known id leads to
 //! them. So each stretch is asked for once, and whatever it leaves out is then asked for by its id.
 
+use std::time::Duration;
+
 use kestrel_link::io::env::Env;
 use kestrel_shred::{Header, Slot};
 
+use crate::fetch::ROUND_DELAY;
 use crate::fetch::catalogue::steps_per_round;
 use crate::serve::{HEADERS_PER_ANSWER, SLOTS_PER_ANSWER};
-
-/// The most stretches of a lane that are asked for ahead of the trace.
-const MOST_AHEAD: usize = 32;
 
 /// A chain with fewer sets than this for each slot is traced about as fast by ids, since those answers skip empty slots.
 const LEAST_DENSITY: f64 = 0.125;
@@ -33,8 +33,14 @@ impl Density {
     }
 
     /// The last and the first place of the stretch that has `place`, and of some before it, as far back as `oldest`.
-    /// Their headers take half of the catalogue. There are none if the way is short.
-    pub(super) fn stretches(&self, env: &Env, place: Slot, oldest: Slot) -> Vec<(Slot, Slot)> {
+    /// Their headers take half of the catalogue, and they are no more than the rounds of one `round_trip`. So there are none if the
+    /// peers are near, or the way is short.
+    pub(super) fn stretches(
+        &self,
+        env: &Env,
+        (place, oldest): (Slot, Slot),
+        round_trip: Duration,
+    ) -> Vec<(Slot, Slot)> {
         let (lanes, density) = (env.lanes(), self.sets / self.slots);
         if !(density.is_finite() && density >= LEAST_DENSITY) {
             return Vec::new();
@@ -46,7 +52,8 @@ impl Density {
         let (last, first) = (lanes.slot_of(place).0 / len, lanes.slot_of(oldest).0 / len);
         let at = |slot| lanes.checked_place(Slot(slot), lanes.lane_of(place));
         let ends = |nth: u64| Some((at(nth * len + (len - 1))?, at(nth * len)?.max(oldest)));
-        let numbers = (first..=last).rev().take((room as usize).min(MOST_AHEAD));
+        let numbers =
+            (first..=last).rev().take(room.min(round_trip.div_duration_f64(ROUND_DELAY)) as usize);
         let stretches = Vec::from_iter(numbers.filter_map(ends));
         if stretches.len() > 2 { stretches } else { Vec::new() }
     }

@@ -60,7 +60,7 @@ const MAX_OPEN_QUERIES_FOR_GUESTS: usize = MAX_OPEN_QUERIES / 8;
 
 /// The store answers in order, so this bounds how long one peer's requests can delay another's,
 /// however slow the disk is.
-const MAX_OPEN_QUERIES_PER_PEER: usize = 64;
+pub(crate) const MAX_OPEN_QUERIES_PER_PEER: usize = 64;
 
 /// An answer to `Request::Headers` reads one file for each slot that it covers. It covers at most
 /// this many slots, and each after the first is charged as `HEADER_READ_COST` bytes sent.

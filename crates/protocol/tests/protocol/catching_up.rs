@@ -88,6 +88,7 @@ fn a_long_chain_comes_from_distant_peers_by_many_answers_in_each_round_trip() {
 #[test]
 fn false_headers_of_stretches_cost_only_time() {
     let (mut net, chain) = small_blocks(600);
+    net.distance = |_, _| 20;
     let (mut guesses, lies) = (Vec::new(), std::rc::Rc::new(std::cell::Cell::new(0)));
     let counted = lies.clone();
     net.meddler = Box::new(move |_, _, body| match message(&body) {
@@ -103,7 +104,7 @@ fn false_headers_of_stretches_cost_only_time() {
         _ => Some(body),
     });
     begin(&mut net, chain[599], false);
-    assert!(time_until_rooted(&mut net, &chain) <= ms(1000) && lies.get() > 0);
+    assert!(time_until_rooted(&mut net, &chain) <= ms(1500) && lies.get() > 0);
 }
 
 #[test]
