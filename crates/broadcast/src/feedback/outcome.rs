@@ -10,7 +10,7 @@ use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::env::Env;
 use kestrel_link::time::Time;
 use kestrel_link::wire::relay_map::RelayMapId;
-use kestrel_shred::{PAYLOAD_BYTES, Slot};
+use kestrel_shred::{MAX_SHREDS, PAYLOAD_BYTES, Slot};
 
 use crate::ingest::assembly::{Assembly, SetState};
 use crate::policy::{JUDGE_AFTER, UNKNOWN_ROUND_TRIP, WAVES_END_AFTER};
@@ -167,16 +167,24 @@ fn stripes_owed(env: &Env, stripes: &Stripes, sets: &[&SetState]) -> Vec<Owed> {
 }
 
 fn shreds_owed(trees: &WaveTrees, me: ValidatorIndex, sets: &[&SetState]) -> Vec<Owed> {
-    let owed = sample(sets).flat_map(|set| {
-        trees.first_wave_indices(&set.header).filter_map(move |index| {
-            let tree = trees.tree(set.header.number, index);
-            let parent = tree.parent(me).filter(|&parent| parent != trees.leader())?;
-            Some(Owed {
-                head: Some(tree.head()).filter(|&head| head != trees.leader()),
-                relay: Some(parent).filter(|&parent| parent != tree.head()),
+    // Finding those who owed a shred takes two searches, and many sampled shreds share a tree.
+    let (mut owed, mut found) = (Vec::new(), [None; MAX_SHREDS]);
+    for set in sample(sets) {
+        for index in trees.first_wave_indices(&set.header) {
+            let key @ (_, band) = trees.tree_key(set.header.number, index);
+            let found = &mut found[usize::from(band)];
+            found.take_if(|(of, _)| *of != key);
+            let (_, debtors) = found.get_or_insert_with(|| {
+                let tree = trees.tree(set.header.number, index);
+                let parent = tree.parent(me).filter(|&parent| parent != trees.leader());
+                (key, parent.map(|parent| (tree.head(), parent)))
+            });
+            owed.extend(debtors.map(|(head, parent)| Owed {
+                head: Some(head).filter(|&head| head != trees.leader()),
+                relay: Some(parent).filter(|&parent| parent != head),
                 has_arrived: set.arrived.contains(index),
-            })
-        })
-    });
-    owed.collect()
+            }));
+        }
+    }
+    owed
 }
