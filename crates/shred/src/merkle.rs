@@ -2,6 +2,7 @@
 //! zeros. A node is the hash of the first [`NODE_BYTES`] of each of its children, so a path holds
 //! only those. The Merkle root is never sent, and is kept whole.
 
+use crate::coding::Payload;
 use crate::hash::{self, Hash, LANES, padded};
 
 /// How much of a hash its parent covers: a collision takes 2^112 work.
@@ -15,6 +16,7 @@ fn truncated(hash: &Hash) -> &Node {
 }
 
 /// What is hashed to give the parent of two nodes.
+#[inline]
 fn joined(left: &Node, right: &Node) -> [u8; 64] {
     padded(&[left, right])
 }
@@ -25,36 +27,46 @@ pub(crate) const fn depth(leaves: usize) -> usize {
 }
 
 pub(crate) struct Tree {
-    /// The tree's levels, from the leaves up to the Merkle root.
-    levels: Vec<Vec<Hash>>,
+    /// The tree's levels end to end, from the leaves up to the Merkle root.
+    hashes: Box<[Hash]>,
 }
 
 impl Tree {
-    pub(crate) fn new(mut leaves: Vec<Hash>) -> Self {
-        leaves.resize(leaves.len().next_power_of_two(), Hash::default());
-        let levels = std::iter::successors(Some(leaves), |level| {
-            let pairs = level.as_chunks().0.iter();
-            let pairs = Vec::from_iter(
-                pairs.map(|[left, right]| joined(truncated(left), truncated(right))),
-            );
-            (!pairs.is_empty()).then(|| hash::NODE.hash_each(&pairs))
-        });
-        Self { levels: levels.collect() }
+    /// The tree over `count` payloads.
+    pub(crate) fn new<'a>(count: usize, payload: impl Fn(usize) -> &'a Payload) -> Self {
+        let width = count.next_power_of_two();
+        let mut hashes = Vec::with_capacity(2 * width - 1);
+        for first in (0..count).step_by(LANES) {
+            let some = LANES.min(count - first);
+            hashes.extend(&hash::LEAF.hash_lanes(some, |lane| payload(first + lane))[..some]);
+        }
+        hashes.resize(width, Hash::default());
+        let (mut joined_until, mut pairs) = (0, [[0; 64]; LANES]);
+        while let some @ 1.. = LANES.min((hashes.len() - joined_until) / 2) {
+            for (pair, [left, right]) in pairs.iter_mut().zip(hashes[joined_until..].as_chunks().0)
+            {
+                *pair = joined(truncated(left), truncated(right));
+            }
+            hashes.extend(&hash::NODE.hash_lanes(some, |lane| &pairs[lane])[..some]);
+            joined_until += 2 * some;
+        }
+        Self { hashes: hashes.into() }
     }
 
     pub(crate) fn root(&self) -> Hash {
-        self.levels[self.levels.len() - 1][0]
+        self.hashes[self.hashes.len() - 1]
     }
 
     pub(crate) fn leaf(&self, index: u8) -> Hash {
-        self.levels[0][usize::from(index)]
+        self.hashes[usize::from(index)]
     }
 
     /// The siblings on the way up from a leaf.
     pub(crate) fn path(&self, index: u8) -> impl Iterator<Item = &Node> {
-        let below_root = &self.levels[..self.levels.len() - 1];
-        let levels = below_root.iter().enumerate();
-        levels.map(move |(height, level)| truncated(&level[(usize::from(index) >> height) ^ 1]))
+        let width = self.hashes.len().div_ceil(2);
+        let up = move |&place: &usize| Some(width + place / 2);
+        let places = std::iter::successors(Some(usize::from(index)), up).take(depth(width));
+        places.map(|place| truncated(&self.hashes[place ^ 1]))
     }
 }
 

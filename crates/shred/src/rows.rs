@@ -47,7 +47,8 @@ struct Idle {
     buffers: VecDeque<Box<[u8]>>,
     bytes: usize,
     /// The parity that is in use. Only sets in flight have any, so it grows with the stream's rate, and not with the
-    /// blocks that a client keeps. A fast stream drops more at once, so half as much may be kept unused.
+    /// blocks that a client keeps. The blocks of near and far leaders overlap, which makes it
+    /// swing widely. So twice as much may be kept unused.
     parity_bytes: usize,
     /// How much has ever been asked for in vain, and the longest such buffer.
     lacked_bytes: usize,
@@ -77,7 +78,7 @@ impl Idle {
         self.bytes += buffer.len();
         self.parity_bytes -= buffer.len() * usize::from(was_parity);
         self.buffers.push_back(buffer);
-        while self.bytes > MAX_IDLE_BYTES.max(self.parity_bytes / 2) {
+        while self.bytes > MAX_IDLE_BYTES.max(2 * self.parity_bytes) {
             self.free_oldest();
         }
     }
@@ -172,9 +173,9 @@ mod tests {
     fn more_is_kept_while_more_is_in_use() {
         let (mut idle, len) = (Idle::default(), MAX_IDLE_BYTES);
         (0..16).for_each(|_| assert_eq!(idle.take(len, true), None));
-        (0..4).for_each(|_| idle.keep(vec![0; len].into(), true));
-        assert_eq!(idle.buffers.len(), 4);
-        (4..16).for_each(|_| idle.keep(vec![0; len].into(), true));
+        (0..10).for_each(|_| idle.keep(vec![0; len].into(), true));
+        assert_eq!(idle.buffers.len(), 10);
+        (10..16).for_each(|_| idle.keep(vec![0; len].into(), true));
         assert_eq!(idle.buffers.len(), 1);
     }
 

@@ -6,7 +6,6 @@ use bytes::Bytes;
 
 use crate::coder;
 use crate::coding::{MAX_SHREDS, Payload, Shape};
-use crate::hash;
 use crate::merkle::Tree;
 use crate::rows::Rows;
 
@@ -115,7 +114,7 @@ impl Slab {
     }
 
     pub(crate) fn tree(&self) -> Tree {
-        Tree::new(hash::LEAF.hash_each(self.rows()))
+        Tree::new(self.shape.total(), |index| self.row(index as u8))
     }
 
     pub(crate) fn freeze(self) -> Payloads {

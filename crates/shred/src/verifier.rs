@@ -17,6 +17,7 @@ use sha2::{Digest, Sha512};
 
 use crate::ids::PublicKey;
 use crate::keys::Signature;
+use crate::prefetch::prefetch;
 
 /// How many keys are kept: the leaders of 16 lanes, and those of the slot before. With tables they take 2.6 MB.
 const KEPT_KEYS: usize = 32;
@@ -114,8 +115,8 @@ impl<const BITS: usize> Multiples<BITS> {
             let digit = value.abs_diff(*carry << BITS);
             Some(digit.checked_sub(1).map(|it| (&multiples[it], *carry == 0)))
         });
-        // A node that has slept finds no table in its caches. Reading all the terms first lets the misses overlap.
-        terms.clone().flatten().for_each(|(term, _)| _ = std::hint::black_box(*term));
+        // A node that has slept finds no table in its caches. Asking for all the terms first lets the misses overlap.
+        terms.clone().flatten().for_each(|(term, _)| prefetch(term));
         let mut sum = EdwardsPoint::default();
         for (term, is_positive) in terms.flatten() {
             if is_positive { sum += term } else { sum -= term }

@@ -1,5 +1,6 @@
 //! The receiving half: it checks a datagram's head and number, and says what becomes of each frame.
 
+use arrayvec::ArrayVec;
 use bytes::Bytes;
 
 use crate::cluster::Cluster;
@@ -13,6 +14,9 @@ use crate::time::Time;
 use crate::wire::datagram::{Enveloped, FIRST_TAGGED_TYPE, Head};
 use crate::wire::message::{Message, RECEIPT};
 use crate::wire::packet::{KeyPrefix, Packet, UnhashedPacket};
+
+/// So many senders' waits for memory may overlap.
+const PREPARED_AT_ONCE: usize = 64;
 
 /// A datagram whose head is authentic, and with it every message. Its shreds may have been altered.
 #[derive(Clone, Copy, Debug)]
@@ -70,15 +74,21 @@ impl Unpacker {
     /// Fetches what it will take to [open](Self::open) the `datagrams`. Each table is a wait for memory, and depends on the one
     /// before. So all the senders go through one table before any goes through the next.
     pub fn prepare(&self, auth: &Authenticator, cluster: &Cluster, datagrams: &[&[u8]]) {
-        let mut claims = Vec::from_iter(datagrams.iter().filter_map(|it| Head::claim_in(it)));
-        claims.dedup();
-        let member = |(sender, class)| Some((*cluster.senders(sender).first()?, class));
-        let members = Vec::from_iter(claims.into_iter().filter_map(member));
-        for &(member, _) in &members {
-            auth.prefetch(cluster, member);
-            self.lines.prefetch(member);
+        let mut latest = None;
+        let claims = datagrams.iter().filter_map(|it| Head::claim_in(it));
+        let mut claims = claims.filter(|&it| latest.replace(it) != Some(it)).peekable();
+        while claims.peek().is_some() {
+            let claims =
+                ArrayVec::<_, PREPARED_AT_ONCE>::from_iter(claims.by_ref().take(PREPARED_AT_ONCE));
+            let member = |&(sender, class)| Some((*cluster.senders(sender).first()?, class));
+            let members =
+                ArrayVec::<_, PREPARED_AT_ONCE>::from_iter(claims.iter().filter_map(member));
+            for &(member, _) in &members {
+                auth.prefetch(cluster, member);
+                self.lines.prefetch(member);
+            }
+            members.iter().for_each(|&(member, class)| self.lines.prefetch_class(member, class));
         }
-        members.into_iter().for_each(|(member, class)| self.lines.prefetch_class(member, class));
     }
 
     /// Checks the head of `datagram`, and notes its number; `None` if it is not authentic.

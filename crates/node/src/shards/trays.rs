@@ -154,7 +154,7 @@ impl Trays {
         if verdicts.is_none() {
             self.note_repeats(inbox);
         }
-        let (mut own, mut others) = (Vec::new(), Vec::new());
+        let (mut own, mut others) = (Vec::with_capacity(inbox.len()), Vec::new());
         for (nth, (ends, datagram)) in inbox.with_ends().enumerate() {
             let class = Class::of_shreds_in(datagram).filter(|_| reader.is_some());
             let owner = class.map_or(CORE, |it| it.shard(self.width));
