@@ -1,16 +1,18 @@
 """A leader's route refuses each GSO batch, and the datagrams that then find the socket's buffer full are thrown away.
 
-Its MTU is 1,420, its buffer is Linux's default, and its uplink of 200 Mbit/s is declared as 1,000. The control has
+A node fits its datagrams to a narrow route, so a preloaded library does the refusing. Its buffer is Linux's default,
+and its uplink of 200 Mbit/s is declared as 1,000. The control has
 `offloads = false`, and so sends the same lone datagrams. The leader must wait for room, and count no send errors.
 """
 
-from hostlab import CONTROL, Node, are_on_time, finish, launch, stream, write_validators
+from hostlab import CONTROL, Node, are_on_time, build, finish, launch, stream, write_validators
 
 nodes = [Node(n) for n in range(6)]
 leader = nodes[0]
 leader.settings += f"\nsocket_buffer_bytes = 212992\noffloads = {str(not CONTROL).lower()}"
-leader.sh("ip link set eth0 mtu 1420; tc qdisc add dev eth0 root tbf rate 200mbit burst 16000 limit 20000000")
+leader.sh("tc qdisc add dev eth0 root tbf rate 200mbit burst 16000 limit 20000000")
 write_validators(nodes, [leader])
+leader.wrap = ["env", f"LD_PRELOAD={build('refuses_batches.c', '-shared', '-fPIC')}"]
 launch(nodes)
 blocks, _ = stream([leader], 2_000_000, 10)
 are_on_time(nodes[1:], blocks)
