@@ -5,7 +5,16 @@ and its uplink of 200 Mbit/s is declared as 1,000. The control has
 `offloads = false`, and so sends the same lone datagrams. The leader must wait for room, and count no send errors.
 """
 
-from hostlab import CONTROL, Node, are_on_time, build, finish, launch, stream, write_validators
+from hostlab import (
+    CONTROL,
+    Node,
+    are_on_time,
+    build,
+    finish,
+    launch,
+    stream,
+    write_validators,
+)
 
 nodes = [Node(n) for n in range(6)]
 leader = nodes[0]
