@@ -218,6 +218,28 @@ fn the_promises_hold_in_the_random_scenarios_that_once_failed() {
     assert_eq!(Vec::from_iter(first_findings), []);
 }
 
+// Bug 2641.
+#[test]
+fn a_proof_against_a_usurper_that_is_told_as_unconfirmed_is_no_false_accusation() {
+    let record = simulate(
+        "seed = 2048
+        slots = 21
+        consensus = { open_spread_ms = 1500, leaders_known = false }
+        validators = { count = 30, stake = 'zipf:1' }
+        blocks = { size = '3kB', finalize_after = 4 }
+        epoch = [{ first_slot = 13, join = 1, leave = 1 }]
+        fault = [
+            { kind = 'usurp', versions = 2, from_slot = 5.25, pick = 'top-stake', count = 3 },
+            { kind = 'late-epoch', from_slot = 5.25, until_slot = 33, count = 10 },
+        ]",
+        2,
+    );
+    let mut events = record.parts[0].entries.iter().map(|it| &it.event);
+    assert!(events.any(|it| matches!(it, RecordEvent::UnconfirmedProof { .. })));
+    let report = check(&record);
+    assert!(report.passed(), "{:?}", report.findings);
+}
+
 // Bug 2230.
 #[test]
 fn the_script_names_no_root_before_its_ancestors_are_signed() {
