@@ -1,7 +1,7 @@
 # One control law for overload
 
-**The law is built on the branch `law`, and is not merged.** The released code still has the detectors of [three](overload.md) [earlier](congestion.md) [designs](turns.md). This page has the design, each option that was tried, and what is left.
-Every figure is from the simulator, on one seed unless it says otherwise, so single cells move a good deal. Nothing has run on real processes. [The cases](overload-cases.md) define the figures, and have those of the old code.
+**The law is built in this tree, the branch `law`, and is not ready to merge:** tests fail, as the last section says. The released code still has the detectors of [three](overload.md) [earlier](congestion.md) [designs](turns.md). This page has the design, each option that was tried, and what is left.
+Every figure is from the simulator, on one seed unless it says otherwise, so single cells move a good deal. One section has real processes. [The cases](overload-cases.md) define the figures, and have those of the old code.
 
 ## The problem
 
@@ -26,6 +26,8 @@ It departs from the first prototype in five ways, each for a case that the proto
 A longer route raises the delay in one step, and a queue raises it again and again. So a rise counts for at most 12 ms unless it has gone on for three windows, each a slot long.
 
 ## The grid
+
+This section and the next are of an earlier build. [The latest figures](#the-latest-figures) follow the options.
 
 Seed 11, with the real envelope and receipts, against the old code's capacities, which were not searched again. Each cell has the signed bytes on time from 3 s into the first overload, the same from the start of the second, and the bytes on time against the capacity or a lower load.
 
@@ -108,11 +110,56 @@ They now have 77 to 100%, where the old code has 65 to 100%.
 - I expected a bound of the grant by the traffic to cap the overshoot. A full grant brings a node 0.6 to 0.9 of it, so any fixed bound either stops the growth or allows half as much again.
 - I took late blocks at the end of a turn for a fault of the cubic. The leader's laps were starved by its own next block.
 
+### Later corrections
+
+| what was seen | the change |
+| --- | --- |
+| A sole leader took 4 s to find itself full. | Sets count as short for 500 ms, and loss must be fresh in two periods. |
+| On links of 10 Gbit/s heads were ten times too strict, and nothing was on time. | Their limit scales by the common link. |
+| Laps went at the declared rate when only the leader had a grant, and ran up 13 s of debt. | They keep to the grant. |
+| A block's trial of a higher rate lost 60%. | It goes by the lowest share. |
+| Control was 1.44 and 1.31 times the calm's in two runs. | No status is hurried under a grant: 1.13 and 0.93. |
+| The first seconds of an overload are late. | Pausing the slow start under strain gained nothing, and was taken out. |
+
+## The latest figures
+
+Seed 21, after those corrections. The old code's figures are from another seed, and the capacities are still the old code's.
+
+| aim | before | now |
+| --- | --- | --- |
+| 99% of signed bytes on time | 27 runs of 48 | 41. The lowest is `clean-link/16/1.2`, with 90.8% |
+| 90% of the capacity | 31 | 48 |
+| on time within 2 s afterwards | 47 | 48 |
+| control within 1.2 times the calm's | 2 | 44, and up to 1.59 |
+| a vote within 50 ms of its path | not measured | none: 73 to 760 ms |
+
+Because of the votes, no run meets every aim. The first 3 s at four times the capacity have 12 to 69% on time.
+
+Of the 43 harmless runs 30 pass, among them 22 of the first 31, of which the old code passes 16. None has a block refused. These miss:
+
+- Late: `routes-150/16` (98.9% on time), `third-lies/16` (96%) and `hot-lane` (97.7%).
+- Cut: one block in `full-block/16`, as with the old code.
+- Held: `hot-lane`, `hot-lane-later` and `greedy-leaders` (500, 241 and 286 ms).
+- p99 against no fault: `slow-minority` (2.63 and 1.25), `starved-node/1` (2.82, and 2.28 later), `returning-node` (2.05 and 1.29) and `slow-disk/1` (1.21).
+
+`next/policed.toml`, with no setting for the policer, has 100% on time after 3 s. `next/allowance.toml` has a p99 of 907 ms and some late blocks. That is **worse** than the 587 ms reported earlier; the code just before the law was not measured.
+
+On real processes, in a development build, the scripts of bugs 583, 779, 780 and 819 passed once each. That of 819 proves nothing, since it lies in reports, which the law ignores. That of 742 still fails, with 2 of 40 blocks late.
+Bug 2001 is undecided. Its script passed twice on four cores and failed once on a crowded machine, where 49 blocks were refused. Its control failed once with 2 refused, and the old build failed once too.
+
 ## What is left
 
-1. Make these tests pass, none of them loosened: the one above on all 40 seeds, and those of bugs 717, 904 and 2002, of `half-capacity`, and of overloaded processors.
-2. Search the capacities again, and run the grid on fresh seeds. One lane still has late runs, mostly where a leader's own link is overrun for the 400 ms of its turn.
-3. Run the scripts of bugs 583, 779, 780, 819 and 2001, and policers and processors on real processes.
-4. Votes need a queue of under 50 ms, which bursts pass long before a grant exists.
-5. Delete `carries`, `is_full` and `has_overflowed` from reports, and let the adversary lie in receipts.
-6. A receipt's `cause` never says "disk", no status shows it, and a node's queues and fetches have no single budget of memory.
+1. Make these tests pass, none of them loosened. Those of the simulator last ran one rebase earlier.
+   - `congestion::the_capacity_is_called_measured_only…` gives 885,000, and wants 910,000.
+   - `hostile_budgets::honest_leaders_in_turn_serve…` and `…the_later_waves_of_hostile_neighbours…`. The guess, not traced, is that a victim which loses every first wave gets a grant, which starves its pushes and laps.
+   - `overload::leaders_of_an_overloaded_network_are_told…`: seed 232 mends too slowly.
+   - `overloaded_lanes::lanes_that_overload_the_processors_are_slowed…`: 33 of 48 copies after the mend.
+   - `starved::a_node_whose_processor_is_busy…`: 98.7% on time.
+2. Run what has not run: about 21 of the 499 broadcast tests; the tests of bugs 717, 590 and 1150; `no_node_says…` and `near_the_limit…`; all 40 seeds of the test of mended links (1 to 8 pass); the suites of the protocol, node, command, explorer and fuzzers; the audit; rustdoc; and the search's new overloads (`explore/overloads.rs`).
+3. Have somebody else check the tests that changed. `buffers_that_overflow_show_a_limit…` now asserts the opposite, as `drops_that_the_numbers_do_not_show_are_no_limit`. The test of false reports lies in receipts. `a_node_is_overloaded_once…` no longer asserts that the capacity halves. That of bug 1540 uses real uplinks. The gauge's unit tests are deleted. The test of bug 739 passes and has lost its mark, but the known issues still list it.
+4. Search the capacities again, and run the grid on fresh seeds. Find why `next/allowance.toml` is slow, and settle bug 2001 on a quiet machine. Run policers and processors on real processes.
+5. Votes need a queue of under 50 ms, which bursts pass long before a grant exists.
+6. Delete `carries`, `is_full` and `has_overflowed` from reports. Let the adversary and the script of bug 819 lie in receipts.
+7. Two old signals remain. Short sets (`feedback/shortfall.rs`) gate the first grant, and `overloaded` still comes from failed waves and the socket's backlog.
+8. A receipt's `cause` never says "disk", no status shows it, and a node's queues and fetches have no single budget of memory.
+9. List `docs/first-wave.md` in the README, and say in the protocol and in [wire 7](wire-7.md) that a grant is in kB a second on the wire.

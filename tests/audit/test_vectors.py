@@ -110,7 +110,7 @@ def test_messages_match():
     block = wire.u64(PARENT[0]) + PARENT[1]
     pair_key = wire.Link(RULES.id, KEYS[0], RULES.members[11].key).pair_key
     fingerprint = crypto_shorthash_siphash24(PARENT[1] + bytes([7, wire.SHOWN]), pair_key)[:4]
-    report = wire.encode_report(wire.Report([0, 35, None, 900], 83, {2, 17}, 0x47, 1))
+    report = wire.encode_report(wire.Report([0, 35, None, 900], 83, {2, 17}))
     shred = shreds.cut(RULES, LEADER, SLOT, PARENT, b"x")[0][0]
     header, signed = shred.header, bytes(shred.header) + shred.signature
     settings, epoch = RULES.settings_digest(), wire.u64(0) + RULES.epoch_digest()

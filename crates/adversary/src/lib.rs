@@ -211,6 +211,9 @@ impl Adversary {
         if self.misleaders.is_empty() || !matches!(packet, Body::Message(_)) {
             return Some(packet);
         }
+        if let Some(receipt) = self.misleaders.iter().find_map(|it| it.false_receipt(now)) {
+            self.outbox.seal(to, receipt);
+        }
         self.misleaders.iter_mut().try_fold(packet, |it, by| by.alter(now, to, it))
     }
 

@@ -129,7 +129,6 @@ impl Liar {
             position: plan.positions[rank]?,
             delivery_percent: Some(100),
             suspects: plan.accused.clone(),
-            ..Report::default()
         })
     }
 

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use kestrel_protocol::{Bitmap, Body, Cluster, Message, Report, WATCH_BEFORE_SLOT};
+use kestrel_protocol::{Bitmap, Body, Cluster, Message, Receipt, Report, WATCH_BEFORE_SLOT};
 use kestrel_scenario::scenario::FaultKind;
 use kestrel_scenario::script::{Script, ScriptedFault};
 use kestrel_scenario::time::{MILLI, Micros, NEVER};
@@ -84,6 +84,16 @@ impl Misleader {
             }
             _ => Some(body),
         }
+    }
+
+    /// A receipt to go before each message, where it counts in place of the true one. It says that nine datagrams in ten
+    /// are lost, that the others queue ever longer, and that the node can take next to nothing.
+    pub fn false_receipt(&self, now: Micros) -> Option<Body> {
+        let (numbers, held) = ((now / MILLI) as u32, (now / 2) as u32);
+        let receipt =
+            Receipt { echo: 0, held, numbers, handled: numbers / 10, grant: 1, cause: None };
+        (matches!(self.fault.kind, FaultKind::Complain {}) && self.fault.span.contains(now))
+            .then(|| Message::Receipt(receipt).encode())
     }
 
     /// When to give the answers that are held back from `asker`, if it is about to lead.

@@ -59,8 +59,6 @@ pub(crate) const FULLEST_LINK: f64 = 0.7;
 /// Tuned (`five-sites`): of a block that is streamed, about one part in this many is in a link's queue at its end.
 pub(crate) const STREAM_QUEUES_ONE_IN: usize = 8;
 
-/// Bound: the loss up to which blocks are promised on time. A leader that has measured none sends directly for this.
-pub(crate) const PROMISED_LOSS: f64 = 0.15;
 /// Tuned (`small-blocks`): the margin of a direct set. It is wider than [`MARGIN`], since no rebuilt shreds follow.
 pub(crate) const DIRECT_MARGIN: f64 = 4.0;
 /// Bound: a direct block takes its leader's link for at most this share of a slot, which leaves room to relay for others.

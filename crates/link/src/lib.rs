@@ -13,7 +13,7 @@
 //! | `peers`, `peer_table` | what probes have shown of each peer, and what the operator is told of that |
 //! | `agreement` | whether the node's settings, epoch and clock are those of its peers |
 //! | `moves` | finding the members that are not at their listed addresses |
-//! | `gauge`, `paths`, `policy` | measuring what this node carries, and whether full-size datagrams pass |
+//! | `law`, `paths`, `policy` | measuring what this node carries, and whether full-size datagrams pass |
 //! | `parts` | splitting the messages that do not fit their paths, and joining them |
 //! | `io` | what the layers read, send and count |
 //! | `signature_budget` | checking leaders' signatures, within a budget of failures for each peer |
@@ -25,15 +25,14 @@ pub mod agreement;
 pub mod beat;
 pub mod cluster;
 pub mod envelope;
-pub mod gauge;
 pub mod io;
+pub mod law;
 mod link;
 mod moves;
 mod parts;
 pub mod paths;
 pub mod peer_table;
 pub mod peers;
-mod plateau;
 pub mod policy;
 pub mod rate_limiter;
 pub mod receipts;

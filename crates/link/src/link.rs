@@ -14,7 +14,6 @@ use crate::cluster::auth::{Authenticator, NodeKeys};
 use crate::cluster::epoch::ValidatorIndex;
 use crate::cluster::features::{FeatureReport, Features};
 use crate::envelope::Train;
-use crate::gauge::Overflow;
 use crate::io::compute::Compute;
 use crate::io::counters::{Counter, Counters};
 use crate::io::env::Env;
@@ -303,17 +302,17 @@ impl Link {
     /// will. Peers then do not take those for lost, and repair gives way to them.
     pub fn note_unread(&mut self, since: Time) {
         self.env.unread_since = since;
-        self.out.gauge.note_backlog(self.env.now, self.env.now - since);
+        self.out.law.note_backlog(self.env.now - since);
     }
 
     /// Says that the socket has dropped arriving packets since the last call, for want of room.
     pub fn note_overflow(&mut self) {
-        self.out.gauge.note_overflow(self.env.now, Overflow::Receiving);
+        self.out.law.note_overflow(self.env.now);
     }
 
     /// Says the same of the queue for sending.
     pub fn note_send_overflow(&mut self) {
-        self.out.gauge.note_overflow(self.env.now, Overflow::Sending);
+        self.out.law.note_overflow(self.env.now);
     }
 
     /// Declares the capacity of this node's link for the times when no running epoch lists the node.
@@ -352,12 +351,6 @@ impl Link {
             return Ok(None);
         }
         match message {
-            Message::Alive(nonce, challenge, report, _)
-                if challenge == out.peers.gauge_challenge(from, nonce) =>
-            {
-                let limit = report.filter(|_| env.is_new()).and_then(|it| it.carries.rate());
-                out.gauge.note_answer(nonce, out.peers.queueing(env.now, from, nonce), limit);
-            }
             Message::Clock(refused, reading, process) => {
                 let is_asked = out.ask_again(env, from, refused, (reading, process));
                 is_asked.then_some(()).ok_or(DropReason::Unsolicited)?;
@@ -433,7 +426,6 @@ impl Link {
     pub fn sweep(&mut self, in_use: impl Fn(ValidatorIndex) -> bool) {
         let now = self.env.now;
         self.env.update_link_rate();
-        self.out.gauge.sweep(now, self.env.link_rate);
         self.out.clocks.sweep(now);
         self.out.asked.sweep(now);
         self.freshness.sweep(now);

@@ -14,9 +14,10 @@ use siphasher::sip::SipHasher24;
 
 use crate::cluster::Cluster;
 use crate::cluster::epoch::{Epoch, ValidatorIndex};
+use crate::law::FRESH_FOR;
 use crate::peer_table::Contact;
 use crate::policy::{
-    FASTEST_ANSWER_LIFETIME, FULL_FOR, MINORITY, PROBE_RETRY, STANDING_QUEUE, UNKNOWN_ROUND_TRIP,
+    FASTEST_ANSWER_LIFETIME, MINORITY, PROBE_RETRY, STANDING_QUEUE, UNKNOWN_ROUND_TRIP,
     UNRESPONSIVE_AFTER,
 };
 use crate::time::{Time, ms};
@@ -100,8 +101,6 @@ struct Watched {
     /// The least round trip of a longer time than those cover, and when it expires. Queues that last, such as
     /// those of a machine that is short of CPU, are in all the latest samples and show only against this.
     fastest: (Duration, Time),
-    /// Whether all those are of a route that is no longer taken.
-    has_new_route: bool,
     /// The first slot of the epoch for which a report was last asked, and the latest such report.
     report_for: Slot,
     report: Option<Box<Report>>,
@@ -118,9 +117,7 @@ impl Watched {
     }
 
     fn note_round_trip(&mut self, now: Time, sample: Duration) {
-        if std::mem::take(&mut self.has_new_route) {
-            (self.round_trips, self.fastest) = Default::default();
-        } else if self.round_trips.is_full() {
+        if self.round_trips.is_full() {
             self.round_trips.remove(0);
         }
         self.round_trips.push(sample);
@@ -305,11 +302,6 @@ impl Peers {
         self.mac((peer.0, self.addresses[peer.get()].generation, nonce.0))
     }
 
-    /// The same for a probe of the gauge. Its answer is kept out of this table, where it would put off the next report.
-    pub fn gauge_challenge(&self, peer: ValidatorIndex, nonce: Nonce) -> u64 {
-        self.mac(("gauge", peer.0, nonce.0))
-    }
-
     /// The clock of this process, which `started` then.
     pub fn process_clock(&self, started: Time) -> ProcessClock {
         let process = ProcessId(self.mac(("process id", started.0)));
@@ -438,47 +430,9 @@ impl Peers {
         self.watched.get(&peer).filter(|it| !it.round_trips.is_empty()).map(|it| it.fastest.0)
     }
 
-    /// Measures queues against each peer's next answer, and no earlier one.
-    pub fn forget_distances(&mut self) {
-        for watched in self.watched.values_mut() {
-            watched.has_new_route = true;
-        }
-    }
-
-    /// How much longer the answer to the probe with `nonce` has taken than the fastest answer of `peer`.
-    pub fn queueing(&mut self, now: Time, peer: ValidatorIndex, nonce: Nonce) -> Option<Duration> {
-        let watched = self.watched.get_mut(&peer).filter(|it| !it.round_trips.is_empty())?;
-        let sample = now - nonce.time();
-        if watched.has_new_route {
-            watched.note_round_trip(now, sample);
-        } else if sample <= watched.fastest.0 {
-            watched.fastest = (sample, now + FASTEST_ANSWER_LIFETIME);
-        }
-        Some(sample - watched.fastest.0)
-    }
-
     /// The latest report of `peer`, if what it says of the peer's link still holds.
     pub fn fresh_report(&self, now: Time, peer: ValidatorIndex) -> Option<&Report> {
-        self.watched.get(&peer).filter(|it| now < it.reported_at + FULL_FOR)?.report.as_deref()
-    }
-
-    /// The member of `epoch` in a seat of the [gauge's](crate::gauge) panel, which no other node can predict. Seats go by
-    /// stake and by keys in turn, so that neither a few rich members nor many poor ones can fill them.
-    pub(crate) fn panel_member(
-        &self,
-        epoch: &Epoch,
-        me: ValidatorIndex,
-        seat: usize,
-    ) -> Option<ValidatorIndex> {
-        let (staked, draw) = (epoch.staked(), self.mac(("panel", seat as u64)));
-        let by_stake = epoch.by_stake(u128::from(draw) << 64 | u128::from(self.mac(draw)));
-        let first = (draw % staked.len() as u64) as usize;
-        let by_keys = [first, (first + 1) % staked.len()].map(|rank| staked[rank].index);
-        seat.is_multiple_of(2)
-            .then_some(by_stake)
-            .into_iter()
-            .chain(by_keys)
-            .find(|&peer| peer != me)
+        self.watched.get(&peer).filter(|it| now < it.reported_at + FRESH_FOR)?.report.as_deref()
     }
 
     /// Whether the latest probe of `peer` has not been answered.

@@ -12,13 +12,8 @@ use crate::time::ms;
 pub const MINORITY: f64 = 1.0 / 8.0;
 /// Bound: a delay counts as a queue from here on. Jitter seldom delays a whole lap of probes by as much.
 pub const STANDING_QUEUE: Duration = ms(30);
-/// Derived: a measured limit doubles in this time, so that the least one is forgotten within a minute.
-pub const DOUBLING_TIME: Duration = ms(9000);
-/// Derived: a measurement is fresh for this long, in which it grows by under 30%.
-pub const FULL_FOR: Duration = ms(3000);
-/// Bound: a slowed first wave doubles its pace in this time while no queue shows. The queue that ends this is then
-/// under 100 ms long when the leader hears of it.
-pub const CALM_DOUBLING_TIME: Duration = ms(400);
+/// Bound: the loss up to which blocks are promised on time.
+pub const PROMISED_LOSS: f64 = 0.15;
 /// Bound: no measurement is below this share of the declared link, so a stalled machine never refuses a small block.
 pub const LEAST_SHARE_OF_DECLARED: f64 = 1.0 / 64.0;
 /// Tuned (`promise`): how soon an unanswered probe is first repeated.

@@ -48,7 +48,7 @@ impl Receipts {
             numbers: counts.numbers as u32,
             handled: counts.handled as u32,
             grant: Receipt::UNLIMITED,
-            cause: 0,
+            cause: None,
         })
     }
 

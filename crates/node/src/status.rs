@@ -4,9 +4,9 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use kestrel_protocol::{
-    BlockInfo, BookingFault, BookingStatus, Cluster, FeatureReport, FeedStatus, Horizon,
-    NotCurrent, NotReady, PathReport, Protocol, ScheduleKind, SignerFault, SizeReport, SlotClock,
-    Time, WallOffset,
+    BlockInfo, BookingFault, BookingStatus, Bottleneck, Cluster, FeatureReport, FeedStatus,
+    Horizon, NotCurrent, NotReady, PathReport, Protocol, ScheduleKind, SignerFault, SizeReport,
+    SlotClock, Time, WallOffset,
 };
 use kestrel_shred::{BlockRef, ClusterId, Lane, PublicKey, Slot};
 
@@ -100,8 +100,10 @@ pub struct Status {
     pub capacity_bytes_per_second: u64,
     /// Whether the network has lately been at its limit. Otherwise the capacity is only an upper bound.
     pub capacity_measured: bool,
-    /// Whether the waves have failed the node in most of the recent slots, as when it cannot keep up.
+    /// Whether the node has for seconds been sent more than it handles.
     pub overloaded: bool,
+    /// Which of its own parts cannot keep up, if any.
+    pub bottleneck: Option<Bottleneck>,
     /// Whether the paths that it has checked last carry even the least size of datagram. Shreds are lost on those that do not.
     pub paths: PathReport,
     /// How long its datagrams may be, path by path.
@@ -189,7 +191,8 @@ impl Status {
             max_block_bytes: epoch.max_block_bytes(),
             capacity_bytes_per_second: broadcast.capacity_bytes_per_second(protocol, now),
             capacity_measured: broadcast.is_capacity_measured(protocol, now),
-            overloaded: broadcast.is_overloaded(now),
+            overloaded: protocol.out.law.is_overloaded(now),
+            bottleneck: protocol.out.law.bottleneck(now),
             paths: protocol.paths().clone(),
             sizes: protocol.path_sizes(),
             features: protocol.features(),

@@ -37,13 +37,13 @@ ALL_BARE = (*BARE_IN_TREES, BARE_DIRECT)
 ) = range(1, 15)  # fmt: skip
 FOLLOW, OFFER, STATUS = 20, 21, 30
 PATH_PROBE, PATH_ECHO = 40, 41
-PART, VOTE = 16, 50
+PART, RECEIPT, VOTE = 16, 17, 50
 ASKING = (PROBE, ASK_SHREDS, ASK_HEADERS, ASK_TAIL, ASK_STATUS, ASK_RELAY_MAP, FOLLOW)
 FULL, FREE, HELD = range(3)
 _UNKNOWN, _LONGEST_BITMAP = 255, 1280
 
 # There is a round trip, in ms, for each of 32 landmarks. What is unknown is None.
-Report = namedtuple("Report", "round_trips delivery suspects limit flags", defaults=[0, 0])
+Report = namedtuple("Report", "round_trips delivery suspects")
 # `done` has ranges of slots. `lacking` has, for each unfinished slot, the shreds lacking of each set.
 Status = namedtuple("Status", "spare_mbit done lacking")
 
@@ -263,16 +263,16 @@ def ask_shreds(slot, set_id, held, count):
 def encode_report(report):
     position = (_UNKNOWN if ms is None else min(254, ms // 2) for ms in report.round_trips)
     delivery = _UNKNOWN if report.delivery is None else report.delivery
-    fixed = bytes(position).ljust(32, b"\xff") + bytes([delivery, report.limit, report.flags])
+    fixed = bytes(position).ljust(32, b"\xff") + bytes([delivery])
     return fixed + bitmap(report.suspects)
 
 
 def decode_report(data):
-    if not 35 <= len(data) <= 35 + _LONGEST_BITMAP or 100 < data[32] < _UNKNOWN or data[34] > 3:
+    if not 33 <= len(data) <= 33 + _LONGEST_BITMAP or 100 < data[32] < _UNKNOWN:
         raise Malformed("a malformed report")
     round_trips = [None if byte == _UNKNOWN else 2 * byte for byte in data[:32]]
     delivery = None if data[32] == _UNKNOWN else data[32]
-    return Report(round_trips, delivery, bits(data[35:]), data[33], data[34])
+    return Report(round_trips, delivery, bits(data[33:]))
 
 
 def _leb128(number):

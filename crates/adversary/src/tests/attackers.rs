@@ -69,7 +69,6 @@ fn a_liar_accuses_exactly_the_honest_and_acknowledges_nothing_while_its_fault_la
         position: Position::UNKNOWN,
         delivery_percent: Some(40),
         suspects: Bitmap::default(),
-        ..Report::default()
     };
     let blocks = vec![BlockStatus::Done(Slot(0)..Slot(1))];
     let status = Message::Status(Status { blocks, ..Status::default() });

@@ -45,10 +45,12 @@ fn alive(report: Option<Report>) -> Message {
 fn one_attackers_keys_can_be_mute_and_stall_and_complain_at_once() {
     let mut bench = sybil(&["kind = 'stall'", "kind = 'mute'", "kind = 'complain'"]);
     let (position, suspects) = (Position::UNKNOWN, Bitmap::default());
-    let report = Report { position, delivery_percent: Some(99), suspects, ..Report::default() };
+    let report = Report { position, delivery_percent: Some(99), suspects };
     bench.pass_to(0, 0, Message::Status(Status::default()).encode());
     bench.pass_to(0, 0, alive(Some(report.clone())).encode());
-    assert_eq!(bench.bodies_until(79 * MILLI), []);
+    let is_false_receipt = |it: &Message| matches!(it, Message::Receipt(it) if it.grant == 1);
+    let at_once = messages(bench.bodies_until(79 * MILLI));
+    assert!(at_once.len() == 2 && at_once.iter().all(is_false_receipt), "{at_once:?}");
     let complaint = Report { delivery_percent: Some(0), suspects: (0..27).collect(), ..report };
     assert_eq!(messages(bench.bodies_until(80 * MILLI)), [alive(Some(complaint))]);
 }

@@ -172,6 +172,8 @@ pub struct NodeStatus {
     pub capacity_bytes_per_second: u64,
     pub capacity_measured: bool,
     pub overloaded: bool,
+    /// Which of its own parts cannot keep up, if any: `link`, `processor` or `disk`.
+    pub bottleneck: Option<String>,
     pub slot: Option<Slot>,
     pub ready: bool,
     pub not_ready: Option<NotReady>,
@@ -275,6 +277,7 @@ impl TryFrom<proto::NodeStatus> for NodeStatus {
             capacity_bytes_per_second: status.capacity_bytes_per_second,
             capacity_measured: status.capacity_measured,
             overloaded: status.overloaded,
+            bottleneck: Some(status.bottleneck).filter(|it| !it.is_empty()),
             slot: status.slot.map(Slot),
             ready: status.ready,
             not_ready: status.not_ready.map(not_ready),

@@ -188,7 +188,7 @@ fn gauges(status: &Status, stats: &Stats) -> Vec<(&'static str, &'static str, f6
             "1 while the known epochs are about to run out, or have.",
             status.horizon.is_some_and(|it| it.is_near).into(),
         ),
-        ("overloaded", "1 while the waves fail the node in most slots.", status.overloaded.into()),
+        ("overloaded", "1 while it is sent more than it handles.", status.overloaded.into()),
         (
             "capacity_bytes_per_second",
             "How many bytes of blocks a second the network is thought to carry.",

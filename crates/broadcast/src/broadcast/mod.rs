@@ -146,9 +146,6 @@ impl Broadcast {
 
     /// Says that the layer above holds a block. Its slot then takes no new version unasked, and peers are told its tail.
     pub fn have(&mut self, link: &Link, info: BlockInfo) {
-        if !self.ingest.assembly.was_repaired(info.block) {
-            self.feedback.service.note_brought(link.env.now, info.block.slot);
-        }
         self.leader.note_block(&link.env, info.block.slot, info.len as usize);
         self.held.insert(info);
         if self.ingest.assembly.sets(info.block.slot).next().is_none() {

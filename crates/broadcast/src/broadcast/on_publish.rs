@@ -210,25 +210,19 @@ impl Broadcast {
     /// Lets the leader code and send, and gives out the sets that have been signed.
     pub(super) fn lead(&mut self, link: &mut Link) {
         let (env, own_slots) = (&link.env, self.feedback.probing.own_slots());
-        let Led { requested, signed, outcomes } = self.leader.tick(
-            env,
-            &mut link.out,
-            &mut self.relay_maps,
-            &self.ingest.assembly,
-            own_slots,
-        );
+        let Led { requested, signed } =
+            self.leader.tick(env, &mut link.out, &mut self.relay_maps, own_slots);
         self.pass_on_notices(env);
         if let Some(apart) = &mut self.apart {
             self.leader.hand_out_coding(|ticket, bytes| apart.code(ticket, bytes));
         }
-        outcomes.iter().for_each(|outcome| self.feedback.service.note(env, outcome));
         for slot in requested {
             self.guard.led.insert(slot, self.held.lowest_floor().0.checked_sub(1).map(Slot));
         }
         for coded in signed {
             self.outputs.extend(coded.header().block().map(Output::Signed));
             self.tell_set_seen(&coded.shred(0));
-            self.leader.turns.note_set(env.now, coded.header());
+            self.leader.shares.note_set(env, coded.header());
             self.ingest.assembly.adopt(env.now, &coded);
             self.partners.pushes.keep_own(env, &self.partners.circle, &coded);
             self.give_out(coded);

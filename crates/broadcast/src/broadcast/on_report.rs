@@ -71,9 +71,8 @@ impl Broadcast {
         self.relay_maps.stripes.note_wave(&link.env, slot);
         if !is_fed(&link.env, &link.out, slot) {
             self.feedback.judge.set_seen(&link.env, slot);
-            self.feedback.service.note_set(link.env.now, slot);
             self.partners.statuses.note_set(link.env.now);
-            self.leader.turns.note_set(link.env.now, header);
+            self.leader.shares.note_set(&link.env, header);
         }
     }
 

@@ -8,6 +8,7 @@ use kestrel_shred::PublicKey;
 
 use crate::broadcast::Broadcast;
 use crate::leader::links::Links;
+use crate::leader::shares::Shares;
 use crate::relay_record::{RelayRecord, Tally};
 use crate::tree::pace;
 use crate::tree::summary::FirstWaveSummary;
@@ -38,14 +39,9 @@ impl Broadcast {
     /// block of more than one slot's worth may wait for those before it, and may be refused with
     /// [`PublishError::OverCapacity`](crate::leader::errors::PublishError::OverCapacity).
     pub fn capacity_bytes_per_second(&self, link: &Link, now: Time) -> u64 {
-        let links = self.links(link, now);
-        let rate = links.of_a_lane(&link.env);
-        let failing = self.feedback.service.capacity(now, rate);
-        if links.is_limited() {
-            self.leader.advice.steadied(now, rate as u64)
-        } else {
-            failing as u64
-        }
+        let (env, rate) = (&link.env, self.links(link, now).of_a_lane(&link.env));
+        (Shares::fitting(env, rate * self.leader.shares.steadying()) as f64
+            / env.cluster.clock().slot_len.as_secs_f64()) as u64
     }
 
     /// Whether the network has lately been at its limit, so that [the capacity](Self::capacity_bytes_per_second)
@@ -57,12 +53,6 @@ impl Broadcast {
     pub(super) fn links(&self, link: &Link, now: Time) -> Links {
         let slot = link.env.lanes().first_place(link.env.cluster.epoch_at(now).spec().first_slot);
         Links::new(&link.env, &link.out, now, slot)
-    }
-
-    /// Whether the waves have failed to bring most of the recent blocks, as they do when the node's
-    /// link or processor cannot keep up with them (O1).
-    pub fn is_overloaded(&self, now: Time) -> bool {
-        self.feedback.service.is_overloaded(now)
     }
 
     /// The rate in Mbit/s that waves may reach on this node's link: that of an ordinary validator's

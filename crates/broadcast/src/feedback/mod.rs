@@ -3,22 +3,22 @@
 //! | module | what it works out | who is told |
 //! | --- | --- | --- |
 //! | [`probing`] | whom to probe and when, and where this node is | the table of peers |
-//! | [`harm`] | whether sets fall short | the gauge |
+//! | [`shortfall`] | whether sets fall short | the law |
 //! | [`outcome`] | the one verdict on each slot's first wave | the two modules below |
-//! | [`service`] | how well the waves have lately served this node | each coming leader, and the client |
+//! | [`service`] | how much of the latest first waves has arrived | each coming leader |
 //! | [`suspects`] | which relays fail to deliver | each coming leader |
 
-pub(crate) mod harm;
 pub(crate) mod outcome;
 mod probing;
 mod service;
+pub(crate) mod shortfall;
 mod suspects;
 
 use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::counters::Counter;
 use kestrel_link::io::env::Env;
 use kestrel_link::io::outputs::Outputs;
-use kestrel_link::wire::feedback::{RateCode, Report};
+use kestrel_link::wire::feedback::Report;
 use kestrel_link::wire::relay_map::RelayMapId;
 use kestrel_shred::Slot;
 
@@ -69,14 +69,11 @@ impl Feedback {
     /// The same without the position and the suspects, which only relay maps need.
     pub fn brief_report(&self, env: &Env, out: &Outputs) -> Report {
         Report {
-            carries: out.gauge.limit(env.now).map_or(RateCode::NONE, RateCode::of),
-            is_full: out.gauge.is_full(env.now),
-            has_overflowed: out.gauge.has_overflowed(env.now),
             // What a full node misses is no reason to send more.
             delivery_percent: self
                 .service
                 .delivery_percent(env.now)
-                .filter(|_| !out.gauge.is_full(env.now)),
+                .filter(|_| !out.law.is_congested(env.now)),
             ..Report::default()
         }
     }

@@ -10,10 +10,10 @@ use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::env::Env;
 use kestrel_link::time::Time;
 use kestrel_link::wire::relay_map::RelayMapId;
-use kestrel_shred::{MAX_SHREDS, PAYLOAD_BYTES, Slot};
+use kestrel_shred::{MAX_SHREDS, Slot};
 
 use crate::ingest::assembly::{Assembly, SetState};
-use crate::policy::{JUDGE_AFTER, UNKNOWN_ROUND_TRIP, WAVES_END_AFTER};
+use crate::policy::{JUDGE_AFTER, UNKNOWN_ROUND_TRIP};
 use crate::relay::maps::RelayMaps;
 use crate::stripes::Stripes;
 use crate::tree::WaveTrees;
@@ -35,10 +35,6 @@ pub(crate) struct Owed {
 /// How one slot's first wave served this node.
 pub struct SlotOutcome {
     pub(crate) slot: Slot,
-    /// When the block's waves are over; [`Time::NEVER`] if they have brought every set that the node knows of.
-    pub(crate) fails_at: Time,
-    /// The payload bytes that the first wave brought, counting no more than each set needed.
-    pub(crate) useful_bytes: Option<usize>,
     /// A sample of the first wave's shreds. It is empty if the wave had no announced map, or if a later slot
     /// was judged first.
     pub(crate) owed: Vec<Owed>,
@@ -47,13 +43,6 @@ pub struct SlotOutcome {
 impl SlotOutcome {
     /// A slot says nothing of the network if it is judged on fewer shreds than this.
     const FEWEST_SHREDS: usize = 100;
-
-    /// The outcome of a slot that this node led, of which it knows only whether most members got
-    /// the block.
-    pub(crate) fn of_own_slot(slot: Slot, is_whole: bool) -> Self {
-        let fails_at = if is_whole { Time::NEVER } else { Time(0) };
-        Self { slot, fails_at, useful_bytes: None, owed: Vec::new() }
-    }
 
     /// The share of the first wave that arrived, if it was large enough to tell.
     pub(crate) fn delivery(&self) -> Option<f32> {
@@ -117,7 +106,7 @@ impl Judge {
         maps: &mut RelayMaps,
     ) -> Option<SlotOutcome> {
         let (_, slot) = self.next?;
-        let Waiting { latest_set, .. } = self.waiting.remove(&slot)?;
+        self.waiting.remove(&slot)?;
         self.find_next();
         // Hostile leaders could hold scattered slots back, and have them count against a relay as if in a row.
         let is_in_turn = self.judged.last().is_none_or(|&latest| latest < slot);
@@ -129,14 +118,10 @@ impl Judge {
         {
             return None;
         }
-        let useful_shreds = |set: &&SetState| set.arrived.count().min(set.header.shape.data());
         let trees =
             maps.trees(env, slot, RelayMapId::FIRST_WAVE).zip(env.me).filter(|_| is_in_turn);
-        let is_whole = sets.iter().all(|set| set.is_delivered());
         Some(SlotOutcome {
             slot,
-            fails_at: if is_whole { Time::NEVER } else { latest_set + WAVES_END_AFTER },
-            useful_bytes: Some(sets.iter().map(useful_shreds).sum::<usize>() * PAYLOAD_BYTES),
             owed: match trees {
                 Some((trees, me)) => shreds_owed(trees, me, &sets),
                 None if is_in_turn && env.cluster.uses_stripes() => {

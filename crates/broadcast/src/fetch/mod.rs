@@ -208,7 +208,7 @@ impl Fetcher {
         self.unhurried_until = env.now + env.beat * beats.min(BEATS_TO_A_ROUND) as u32;
         // A longer rest leaves some of the pace unused, which is right only while repair has to give way.
         let rest = (REST_PER_VISIT * visited as u32).min(pace::BURST);
-        self.rests_until = env.now + rest.div_f64(out.gauge.strict_slow_start(env.now).sqrt());
+        self.rests_until = env.now + rest.div_f64(out.law.slow_start(env.now).sqrt());
         let before = std::mem::replace(&mut self.named, named);
         let newly_named = self.named.iter().filter(|&(set, it)| before.get(set) < Some(it));
         self.newly_named = newly_named.map(|(&set, _)| set).collect();

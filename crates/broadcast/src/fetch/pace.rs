@@ -8,8 +8,8 @@
 
 use std::time::Duration;
 
-use kestrel_link::gauge::Gauge;
 use kestrel_link::io::env::Env;
+use kestrel_link::law::Law;
 use kestrel_link::policy::STANDING_QUEUE;
 use kestrel_link::rate_limiter::{Rate, RateLimiter};
 use kestrel_link::time::{Time, ms};
@@ -24,7 +24,7 @@ const STEADY_SHARE: f64 = 0.5;
 const EARNED_SHARE: f64 = 0.75;
 pub(super) const BURST: Duration = ms(15);
 
-/// An answer earns nothing if it has waited longer. That is well short of what the gauge takes for a full link.
+/// An answer earns nothing if it has waited longer. That is well short of what the law takes for a full link.
 const LONGEST_QUEUEING: Duration = STANDING_QUEUE.checked_div(3).unwrap();
 
 /// Answers earn less the more is lost, and nothing from here on. So a link that drops packets without queueing them
@@ -48,12 +48,12 @@ impl Pace {
     pub(super) fn admit(
         &mut self,
         env: &Env,
-        gauge: &Gauge,
+        law: &Law,
         packets: usize,
         class: Class,
         has_own_pace: bool,
     ) -> Result<(), Time> {
-        let (now, cost) = (env.now, steady_cost(env, gauge, packets));
+        let (now, cost) = (env.now, steady_cost(env, law, packets));
         if has_own_pace {
             if !self.live.admit(now, 2 * cost, BURST) {
                 return Err(self.live.drains_to(BURST / 2));
@@ -61,14 +61,14 @@ impl Pace {
             self.steady.charge(now, cost);
             return Ok(());
         }
-        let is_earned = class == Class::Bulk && self.spend_earned(env, gauge, packets);
+        let is_earned = class == Class::Bulk && self.spend_earned(env, law, packets);
         let is_admitted = is_earned || self.steady.admit(now, cost, BURST);
         is_admitted.then_some(()).ok_or(self.steady.drains_to(BURST / 2))
     }
 
-    fn spend_earned(&mut self, env: &Env, gauge: &Gauge, packets: usize) -> bool {
+    fn spend_earned(&mut self, env: &Env, law: &Law, packets: usize) -> bool {
         let Some(left) = self.earned.checked_sub(packets) else { return false };
-        let spare = gauge.for_repair(env.now, env.link_rate).0.saturating_sub(STEADY_LINK.0);
+        let spare = law.for_repair(env.link_rate).0.saturating_sub(STEADY_LINK.0);
         let cost = time_for(Rate(spare).times(EARNED_SHARE), packets);
         let is_admitted = cost <= BURST && self.fast.admit(env.now, cost, BURST);
         if is_admitted {
@@ -78,8 +78,8 @@ impl Pace {
     }
 
     /// Charges the further copies of a request that has been admitted.
-    pub(super) fn charge(&mut self, env: &Env, gauge: &Gauge, packets: usize) {
-        self.steady.charge(env.now, steady_cost(env, gauge, packets));
+    pub(super) fn charge(&mut self, env: &Env, law: &Law, packets: usize) {
+        self.steady.charge(env.now, steady_cost(env, law, packets));
     }
 
     /// How much of the steady pace has been spent ahead.
@@ -111,9 +111,9 @@ impl Pace {
 }
 
 /// How long so many `packets` take at the steady pace.
-pub(super) fn steady_cost(env: &Env, gauge: &Gauge, packets: usize) -> Duration {
+pub(super) fn steady_cost(env: &Env, law: &Law, packets: usize) -> Duration {
     let most = env.link_rate.min(STEADY_LINK).times(STEADY_SHARE);
-    time_for(gauge.for_requests(env.now, most), packets)
+    time_for(law.for_repair(most.times(law.slow_start(env.now))), packets)
 }
 
 fn time_for(rate: Rate, packets: usize) -> Duration {

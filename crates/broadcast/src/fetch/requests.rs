@@ -318,8 +318,7 @@ impl Requests {
         };
         let is_sure = class == Class::Bulk && self.answers_in_a_row >= ANSWERS_BEFORE_NO_HEDGE;
         let hedge = if is_sure && !self.is_open(key) { 1 } else { hedge };
-        if let Err(retry_at) =
-            self.pace.admit(env, &out.gauge, hedge * packets, class, has_own_pace)
+        if let Err(retry_at) = self.pace.admit(env, &out.law, hedge * packets, class, has_own_pace)
         {
             return retry_at;
         }
@@ -336,12 +335,12 @@ impl Requests {
             }
             _ => self.usual_peers(env, out, slot, hedge, &mut attempt),
         };
-        self.pace.charge(env, &out.gauge, packets * asked.len().saturating_sub(hedge));
+        self.pace.charge(env, &out.law, packets * asked.len().saturating_sub(hedge));
         // A slot that has no block is no reason to look further.
         if !key.is_by_place() {
-            let cost = pace::steady_cost(env, &out.gauge, packets);
+            let cost = pace::steady_cost(env, &out.law, packets);
             let outsiders = self.outsiders(env, out, slot, cost, asked.is_empty(), &mut attempt);
-            self.pace.charge(env, &out.gauge, packets * outsiders.len());
+            self.pace.charge(env, &out.law, packets * outsiders.len());
             asked.extend(outsiders);
         }
         asked.sort();

@@ -1,27 +1,31 @@
 //! What the members' links carry, as a leader sees it: each one's declared link, or less if it has lately
-//! [measured](kestrel_link::gauge) less (O2, O3).
+//! [measured](kestrel_link::law) less (O2, O3).
 //!
 //! A member's figure lowers only its own duty. Whatever slows everyone goes by the median.
 
 use std::time::Duration;
 
 use kestrel_link::cluster::epoch::Member;
-use kestrel_link::gauge::left_beside;
 use kestrel_link::io::env::Env;
 use kestrel_link::io::outputs::{IP_UDP_BYTES, Outputs};
+use kestrel_link::law::{FRESH_FOR, HEARD_WITHIN, left_beside};
 use kestrel_link::rate_limiter::Rate;
 use kestrel_link::time::Time;
-use kestrel_link::wire::feedback::{RateCode, Report};
+use kestrel_link::wire::feedback::RateCode;
 use kestrel_link::wire::packet::MAX_DATAGRAM_BYTES;
 use kestrel_shred::Slot;
 
 use super::routing::rate::{MEAN_PACKET_BYTES, shreds_for_loss};
-use crate::policy::{BYTES_IN_A_SOCKET, MINORITY, READING_RATE, STANDING_QUEUE};
+use super::shares::Shares;
+use crate::policy::{BYTES_IN_A_SOCKET, READING_RATE};
 use crate::stripes::layout::has_carriers;
 use crate::tree::pace::{self, USABLE_SHARE};
 
 /// Even if duty is as even as it gets, the busiest members send this many copies of the stream.
 pub(super) const EVEN_DUTY: f64 = 9.0 / 8.0;
+
+/// Laps may take this much of a grant, whatever the blocks leave, divided by the root of the number of lanes.
+const LEAST_SHARE_FOR_LAPS: f64 = 0.35;
 
 #[derive(Clone)]
 pub(crate) struct Links {
@@ -29,57 +33,57 @@ pub(crate) struct Links {
     pub(super) reported: Vec<RateCode>,
     /// What this node and the median member have measured, if that is below the declared common link.
     pub(super) own: Option<Rate>,
-    pub(super) median: Option<Rate>,
+    pub(crate) median: Option<Rate>,
     /// What an ordinary member carries.
     pub(super) common: Rate,
     /// The pace at which it may be sent whole shreds beside the running slot's first wave.
     pub(super) spare_time_per_shred: Duration,
     /// The bytes of blocks a second that this node can get to everyone.
     pub(crate) capacity: f64,
-    /// The same for this node's link alone, and for the members' links with nothing to spare.
+    /// The same for this node's link alone.
     pub(super) led: f64,
-    pub(super) peak: f64,
     /// The same for the link that this node declares.
     led_as_declared: f64,
     /// The same for the members' links, if there is one to send each copy.
     relayed: f64,
-    /// Whether whoever sets the capacity has lately been full.
+    /// Whether this node has a fresh grant, or the median member one that this node has not seen to be outdated.
     pub(crate) is_full: bool,
+    /// Whether this node has lately seen bursts queue. It then makes none, although it knows no limit.
+    pub(super) fears_bursts: bool,
 }
 
 impl Links {
     pub(crate) fn new(env: &Env, out: &Outputs, now: Time, slot: Slot) -> Self {
         let epoch = env.cluster.epoch(slot);
-        let reports =
-            Vec::from_iter(epoch.members().iter().map(|it| out.peers.fresh_report(now, it.index)));
-        let (own, is_own_full) = (out.gauge.limit(now), out.gauge.is_full(now));
-        // A member that has not been asked lately is taken to be like this node. While this node is full, so is one that
-        // has measured nothing, or each would have to spoil a block to find its limit.
-        let is_telling = |it: &&Report| !is_own_full || it.carries != RateCode::NONE;
-        let of = |rank: usize| {
-            reports[rank]
-                .filter(is_telling)
-                .map_or((own, is_own_full), |it| (it.carries.rate(), it.is_full))
-        };
+        let heard =
+            |rank: usize, within| out.law.grant_of(epoch.members()[rank].index, now, within);
+        let own = out.law.grant();
+        // Liars can make themselves heard, so a median of only those who were would be theirs.
+        let is_me = |rank: usize| env.me == Some(epoch.members()[rank].index);
+        let unheard = |rank| if is_me(rank) { own } else { out.law.shared_grant() };
+        let of = |rank| heard(rank, HEARD_WITHIN).unwrap_or(unheard(rank));
         let declared = pace::common_link(&env.cluster, slot);
         let is_limit = |rate: &Rate| *rate < declared;
-        let has_most = epoch.voice_of(|rank| of(rank).0.is_some()) >= 0.5;
-        let median = has_most.then(|| epoch.median(|rank| of(rank).0.or(Some(declared))));
+        let has_most = epoch.voice_of(|rank| of(rank).is_some()) >= 0.5;
+        let median = has_most.then(|| epoch.median(|rank| of(rank).or(Some(declared))));
         let (own, median) = (own.filter(is_limit), median.flatten().filter(is_limit));
-        let loss = out.peers.loss().unwrap_or(0.0);
+        let loss = out.loss().unwrap_or(0.0);
         // Where most links carry a part of what they declare, no member gains duty by claiming more, or by saying nothing.
-        let credible = |(member, report): (&Member, &Option<&Report>)| {
-            let claim = report.map_or(RateCode::NONE, |it| it.carries);
-            let Some(median) = median else { return claim };
+        let most = |member: &Member| {
             let links = epoch.credible_link(member).zip(epoch.common_link_mbit());
-            let most = median.times(
-                links.map_or(1.0, |(own, common)| f64::from(own) / f64::from(common)).max(1.0),
-            );
-            RateCode::of(claim.rate().map_or(most, |it| it.min(most)))
+            let times = links.map_or(1.0, |(own, common)| f64::from(own) / f64::from(common));
+            median.map(|it| it.times(times.max(1.0)))
         };
+        let credible = |(rank, member): (usize, &Member)| {
+            let claim = heard(rank, FRESH_FOR).flatten().into_iter().chain(most(member)).min();
+            claim.map_or(RateCode::NONE, RateCode::of)
+        };
+        let own = own.into_iter().chain(env.me.and_then(|me| most(epoch.member(me)?))).min();
         Self {
-            reported: epoch.members().iter().zip(&reports).map(credible).collect(),
-            is_full: (is_own_full && own.is_some()) || epoch.voice_of(|rank| of(rank).1) >= 0.5,
+            reported: epoch.members().iter().enumerate().map(credible).collect(),
+            is_full: (own.is_some() && out.law.is_fresh(now))
+                || (median.is_some() && !out.law.has_mended()),
+            fears_bursts: out.law.fears_bursts(now),
             ..Self::of(env, slot, loss, own, median)
         }
     }
@@ -95,7 +99,9 @@ impl Links {
         let shreds_per_second = |link: Rate, bytes: usize| link.0 as f64 / (8 * bytes) as f64;
         // A measurement grows until a queue shows, so it is a little too high on average. Relays need room for recovery too.
         let led = own.map(|it| it.times(USABLE_SHARE));
-        let relayed = median.map(|it| it.times(USABLE_SHARE.powi(2)));
+        // Among few members each has fewer copies to send.
+        let usable = || USABLE_SHARE * links_per_copy(env, slot).clamp(1.0, EVEN_DUTY);
+        let relayed = median.map(|it| it.times(usable()));
         let relayed = shreds_per_second(relayed.unwrap_or(common), MEAN_PACKET_BYTES)
             * USABLE_SHARE
             / EVEN_DUTY;
@@ -125,8 +131,8 @@ impl Links {
                 MAX_DATAGRAM_BYTES,
             ) * bytes_per_shred,
             relayed: relayed * bytes_per_shred,
-            peak: relayed * bytes_per_shred / median.map_or(1.0, |_| USABLE_SHARE.powi(2)),
             is_full: false,
+            fears_bursts: false,
         }
     }
 
@@ -142,34 +148,43 @@ impl Links {
             .max(self.common)
     }
 
+    /// The link that a first wave must fit: an ordinary member's, or this node's, whose shreds are all whole.
+    pub(super) fn for_a_wave(&self) -> Rate {
+        let own = self.own.map(|it| it.times(MEAN_PACKET_BYTES as f64 / MAX_DATAGRAM_BYTES as f64));
+        own.into_iter().fold(self.common, Rate::min)
+    }
+
     /// The pace of top-ups and laps beside blocks of this many `bytes`. Measured links have only what those leave, but
     /// a block that has had them for several slots has wasted them unless it is finished.
     pub(super) fn time_per_extra_shred(&self, env: &Env, bytes: usize) -> Duration {
-        let Some(median) = self.median.filter(|_| !self.is_far_exceeded_by(env, bytes)) else {
+        let Some(grant) = self.own.into_iter().chain(self.median).min() else {
             return self.spare_time_per_shred;
         };
         let stream =
-            median.times(USABLE_SHARE * bytes as f64 / self.bytes_per_slot(env).max(1) as f64);
-        left_beside(median, stream)
+            grant.times(USABLE_SHARE * bytes as f64 / self.bytes_per_slot(env).max(1) as f64);
+        let left = match self.is_far_exceeded_by(env, bytes) {
+            true => grant.times(USABLE_SHARE),
+            false => left_beside(grant, stream).max(grant.times(LEAST_SHARE_FOR_LAPS)),
+        };
+        left.times(1.0 / (env.lanes().count() as f64).sqrt())
             .time_for(MAX_DATAGRAM_BYTES + IP_UDP_BYTES)
             .max(self.spare_time_per_shred)
     }
 
-    /// Whether the members would show a queue if they had one, and the median member shows none.
-    pub(super) fn are_calm(env: &Env, out: &Outputs, slot: Slot) -> bool {
-        let epoch = env.cluster.epoch(slot);
-        let observations = out.peers.observations(env.now, epoch);
-        let has_overflowed =
-            |rank: usize| observations[rank].report.is_some_and(|it| it.has_overflowed);
-        epoch.median(|rank| observations[rank].queueing).is_some_and(|it| it < STANDING_QUEUE / 2)
-            && epoch.voice_of(has_overflowed) <= MINORITY
+    /// Tells `shares` what there is to divide among the lanes.
+    pub(crate) fn divide(&self, env: &Env, shares: &mut Shares) {
+        // Other leaders' blocks do not wait for this node's link.
+        let led = if shares.is_leading(env) { self.led } else { f64::INFINITY };
+        let most_led = led * env.lanes().count() as f64;
+        shares.review(env, self.relayed.min(most_led), self.median.is_some());
     }
 
     /// The bytes of blocks a second that each lane of this node can count on, however busy the other lanes are.
     pub(crate) fn of_a_lane(&self, env: &Env) -> f64 {
         let by_stake =
             self.relayed * links_per_copy(env, env.schedule().running(env.now).unwrap_or_default());
-        self.capacity.min(self.led_as_declared).min(by_stake) / env.lanes().count() as f64
+        let shared = self.relayed.min(self.led_as_declared).min(by_stake);
+        self.led.min(shared / env.lanes().count() as f64)
     }
 
     /// Whether a measurement, and not the declared links, decides the capacity.
@@ -184,7 +199,10 @@ impl Links {
 
     /// Whether it takes over half of what the members have measured. Zones load some links with twice their part.
     pub(super) fn are_nearly_filled_by(&self, env: &Env, bytes: usize) -> bool {
-        self.median.is_some() && self.is_exceeded_by(env, 2 * bytes)
+        match self.median {
+            Some(_) => self.is_exceeded_by(env, 2 * bytes),
+            None => self.fears_bursts,
+        }
     }
 
     /// Whether it takes several slots.

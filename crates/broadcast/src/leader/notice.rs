@@ -5,7 +5,6 @@ use std::sync::Arc;
 use kestrel_shred::{BlockRef, CodedSet, SignRequest, Slot};
 
 use super::errors::PublishError;
-use crate::feedback::outcome::SlotOutcome;
 use crate::tree::WaveTrees;
 
 pub(crate) enum Notice {
@@ -30,6 +29,4 @@ pub(crate) struct Led {
     pub(crate) requested: Vec<Slot>,
     /// The sets that have been signed.
     pub(crate) signed: Vec<Arc<CodedSet>>,
-    /// The outcomes of its slots whose waves have ended.
-    pub(crate) outcomes: Vec<SlotOutcome>,
 }

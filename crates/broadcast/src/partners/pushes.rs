@@ -41,6 +41,9 @@ const RIVALS_THAT_HELP: f64 = 0.7;
 /// How far pushes may run ahead of the rate that the ward allows. It passes a policer.
 const BURST: Duration = ms(2);
 
+/// A node with a grant spends this much of it on pushes at most. Wards that claim to lack everything would take it all.
+const SHARE_OF_A_GRANT: f64 = 0.15;
+
 /// The lanes together keep no more than this, unless one lane needs more. It is 250 ms of a stream of 256 MB/s.
 const ROOM_FOR_LANES: usize = 128 << 20;
 
@@ -313,7 +316,11 @@ impl Pushes {
                 .silent(env.now)
                 .for_each(|(to, pushers)| self.push_blindly(env, out, to, pushers));
         }
-        let rate = ordinary_link(env, out).times(0.5);
+        let rate = ordinary_link(env, out).times(if out.law.grant().is_some() {
+            SHARE_OF_A_GRANT
+        } else {
+            0.5
+        });
         while let Some(index) = self.next_ward(env) {
             let is_ahead = self.pace.backlog(env.now) > BURST + env.lateness;
             self.send_at = is_ahead

@@ -346,7 +346,7 @@ impl Server {
         }
         asker.spent.charge(env.now, rates.peer.time_for(bytes));
         let common = &mut self.spent[Class::of(out, peer) as usize];
-        common.charge(env.now, out.gauge.for_repair(env.now, rates.common).time_for(bytes));
+        common.charge(env.now, out.law.for_repair(rates.common).time_for(bytes));
         out.count(Counter::RepairsServed);
         Ok(())
     }
@@ -453,7 +453,7 @@ impl Server {
             let bytes = (usize::from(count) * MAX_DATAGRAM_BYTES).max(READ_COST) - PUT_OFF_COST;
             asker.spent.refund(reply.rates.peer.time_for(bytes));
             let common = &mut self.spent[Class::of(out, peer) as usize];
-            common.refund(out.gauge.for_repair(env.now, reply.rates.common).time_for(bytes));
+            common.refund(out.law.for_repair(reply.rates.common).time_for(bytes));
         }
         match reply.bodies[..] {
             // Live packets pass a run of history. A guest's packets each wait for the link to be spare.

@@ -47,9 +47,9 @@ impl Budget {
         broadcast: &mut Broadcast,
         fetching: &BTreeSet<BlockRef>,
     ) -> Vec<Slot> {
-        let (env, gauge) = (&link.env, &link.out.gauge);
+        let (env, law) = (&link.env, &link.out.law);
         let is_overloaded =
-            gauge.has_overflowed(env.now) || env.now - env.unread_since > LONGEST_BACKLOG;
+            law.has_overflowed(env.now) || env.now - env.unread_since > LONGEST_BACKLOG;
         if env.now < self.checked_at + if is_overloaded { CHECK_PERIOD } else { SWEEP_PERIOD } {
             return Vec::new();
         }

@@ -70,14 +70,19 @@ fn a_node_that_the_waves_fail_says_so_however_short_the_slots_and_many_the_lanes
 #[test]
 fn the_capacity_does_not_stay_below_the_stream_that_the_waves_bring_again() {
     let mut net = Net::new(with_links(9, 1000));
-    net.meddler = Box::new(|_, to, body| {
-        (to != 8 || shred_in(&body).is_none_or(|(_, it)| it.index < 4)).then_some(body)
-    });
-    (0..12).for_each(|slot| _ = net.publish(slot, None, &bytes(20_000, slot)));
-    assert!(bytes_per_slot(&mut net, 8) < 1_000_000);
-    net.meddler = Box::new(|_, _, body| Some(body));
+    net.nodes.iter_mut().for_each(|node| node.uplink_mbit = Some(20));
+    (0..12).for_each(|slot| _ = net.publish(slot, None, &bytes(2_000_000, slot)));
+    assert!(bytes_per_slot(&mut net, 0) < 1_000_000);
+    net.nodes.iter_mut().for_each(|node| node.uplink_mbit = None);
     (12..24).for_each(|slot| _ = net.publish(slot, None, &bytes(2_000_000, slot)));
-    assert!((2_000_000..4_000_000).contains(&bytes_per_slot(&mut net, 8)));
+    for node in 0..9 {
+        let told = bytes_per_slot(&mut net, node);
+        let is_measured = net.with(node, |it, now| it.is_capacity_measured(now));
+        assert!(
+            told >= 2_000_000 && (told < 4_000_000 || !is_measured),
+            "{told}, measured: {is_measured}"
+        );
+    }
 }
 
 /// Seven members on links of 50 Mbit/s, of which only so many have stake.

@@ -1,14 +1,15 @@
 //! Links that carry less than they declare: what nodes measure, and what leaders make of it (O2 to O4).
 
+use std::cell::Cell;
 use std::ops::Range;
+use std::rc::Rc;
 
-use kestrel_protocol::{
-    Counter, Event, Message, PublishError, RateCode, Report, Time, ValidatorFile,
-};
+use kestrel_link::wire::receipt::Receipt;
+use kestrel_protocol::{Counter, Event, Message, PublishError, Time, ValidatorFile};
 use kestrel_shred::{BlockRef, Slot};
 
 use crate::net::{Net, bytes, key, ms, with_links};
-use crate::traffic::{first_wave_shred, message};
+use crate::traffic::{first_wave_shred, shred_in};
 
 const NODES: usize = 10;
 /// Links of this speed carry about 1.3 MB of blocks in a slot.
@@ -136,18 +137,12 @@ fn a_stall_of_every_machine_makes_no_small_block_fail() {
 /// the leader's capacity, and how many shreds node 1 relayed.
 fn with_false_reports(liars: Range<usize>) -> (u128, u64, u64) {
     let mut net = Net::new(with_links(20, 1000));
-    net.meddler = Box::new(move |from, _, body| match message(&body) {
-        Some(Message::Alive(nonce, challenge, Some(report), _)) if liars.contains(&from) => {
-            let report = Report {
-                carries: RateCode::of_mbit(20),
-                is_full: true,
-                has_overflowed: true,
-                ..report
-            };
-            Some(Message::Alive(nonce, challenge, Some(report), Default::default()).encode())
-        }
-        _ => Some(body),
-    });
+    // All send the same receipts but for the grant, so that the leader measures the same loss.
+    for (number, node) in net.nodes.iter_mut().enumerate().skip(1) {
+        let grant = if liars.contains(&number) { 2500 } else { Receipt::UNLIMITED };
+        let receipt = Receipt { echo: 0, held: 0, numbers: 0, handled: 0, grant, cause: None };
+        node.false_receipt = Some(Message::Receipt(receipt).encode());
+    }
     // Node 1 is the nearest to the leader, and so is a head.
     net.distance = |from, to| if from + to == 1 { 5 } else { 20 };
     let (block, began) = (net.publish(0, None, &bytes(4_000_000, 0)), net.now);
@@ -160,7 +155,11 @@ fn with_false_reports(liars: Range<usize>) -> (u128, u64, u64) {
 
 #[test]
 fn a_minority_that_says_it_is_full_lowers_only_its_own_duty() {
-    let [honest, few, most] = [0..0, 1..3, 1..15].map(with_false_reports);
+    let [honest, few, third, most] = [0..0, 1..3, 1..8, 1..15].map(with_false_reports);
+    assert!(
+        third.0 <= honest.0 * 2 && 100 * third.1 >= 99 * honest.1,
+        "{third:?}, against {honest:?}"
+    );
     assert!(few.0 <= honest.0 * 5 / 4 && few.1 == honest.1, "{few:?}, against {honest:?}");
     assert!(5 * few.2 < honest.2, "{few:?}, against {honest:?}");
     assert!(most.0 > 10 * honest.0 && 10 * most.1 < honest.1, "{most:?}, against {honest:?}");
@@ -179,8 +178,9 @@ fn peers_that_hold_their_answers_back_cannot_make_a_node_think_that_it_is_full()
     assert!(!is_full(|from, _| if from >= 1 { 100 } else { 20 }), "nor can all of them together");
 }
 
+// Bug 2001. The kernel counts some drops that are no overflow.
 #[test]
-fn buffers_that_overflow_show_a_limit_without_any_delay() {
+fn drops_that_the_numbers_do_not_show_are_no_limit() {
     let mut net = Net::new(with_links(4, 1000));
     net.run_to_slot(0);
     net.with(0, |it, now| it.begin_block(now, Slot(0), None)).unwrap();
@@ -189,7 +189,31 @@ fn buffers_that_overflow_show_a_limit_without_any_delay() {
         net.with(1, |it, _| it.note_overflow());
         net.run(6);
     }
-    // The stream brings 4 MB in a slot.
+    let (told, is_measured) = capacity(&mut net, 1);
+    assert!(!is_measured && told > 10_000_000, "{told}");
+    assert!(!capacity(&mut net, 2).1);
+}
+
+#[test]
+fn drops_that_the_numbers_show_are_a_limit_although_nothing_is_delayed() {
+    let mut net = Net::new(with_links(4, 1000));
+    let room = Rc::new(Cell::new(0));
+    let left = room.clone();
+    // Node 1 takes 55 shreds in 6 ms, which is about 3 MB of blocks in a slot.
+    net.meddler = Box::new(move |_, to, body| {
+        let is_policed = to == 1 && shred_in(&body).is_some();
+        (!is_policed || left.replace(left.get() - 1) > 0).then_some(body)
+    });
+    for slot in (0..4).map(Slot) {
+        net.run_to_slot(slot.0);
+        net.with(0, |it, now| it.begin_block(now, slot, None)).unwrap();
+        for _ in 0..65 {
+            net.with(0, |it, now| it.append_block(now, slot, bytes(120_000, 0).into())).unwrap();
+            room.set(room.get().clamp(0, 200) + 55);
+            net.run(6);
+        }
+        net.with(0, |it, now| it.finish_block(now, slot)).unwrap();
+    }
     let (told, is_measured) = capacity(&mut net, 1);
     assert!(is_measured && (2_000_000..4_000_000).contains(&told), "{told}");
     assert!(!capacity(&mut net, 2).1);

@@ -187,8 +187,14 @@ fn a_node_is_overloaded_once_the_waves_have_failed_it_in_most_of_its_recent_slot
     for (slots, expected) in [(3, false), (10, true)] {
         let mut net = choked_for(slots);
         assert_eq!(is_overloaded(&mut net, CHOKED), expected, "after {slots} slots");
-        assert_eq!(2 * capacity(&mut net, CHOKED) < capacity(&mut net, 1), expected);
         assert!((0..CHOKED).all(|node| !is_overloaded(&mut net, node)));
+        let mut sound = Net::new(with_links(6, 1000));
+        sound.chain(0..slots, 500_000);
+        sound.run(1000);
+        for node in 0..CHOKED {
+            let (told, usual) = (capacity(&mut net, node), capacity(&mut sound, node));
+            assert!(told.abs_diff(usual) <= usual / 50, "{told}, and not {usual}");
+        }
     }
 }
 

@@ -107,6 +107,10 @@ pub(super) fn state(status: &NodeStatus) -> String {
         }
         None => state,
     };
+    let state = match &status.bottleneck {
+        Some(part) => format!("{state}; its {part} cannot keep up"),
+        None => state,
+    };
     let state = match &status.booking_fault {
         Some(why) => format!("{state}; its latest slot was not booked: {why}"),
         None => state,
@@ -286,6 +290,7 @@ fn as_json(status: &NodeStatus) -> serde_json::Value {
             "refusal": Some(&archive.refusal).filter(|it| !it.is_empty()),
         })),
         "overloaded": status.overloaded,
+        "bottleneck": status.bottleneck,
         "capacity_bytes_per_second": status.capacity_bytes_per_second,
         "capacity_measured": status.capacity_measured,
         "key": status.key,

@@ -3,8 +3,8 @@
 
 use arbitrary::Arbitrary;
 use kestrel_protocol::{
-    BlockStatus, Body, Fingerprint, LANDMARKS, Message, Need, Nonce, Position, Probe, RateCode,
-    RelayMap, RelayMapId, Report, Request, Route, Shown, ShredBitmap, Status, ValidatorIndex,
+    BlockStatus, Body, Fingerprint, LANDMARKS, Message, Need, Nonce, Position, Probe, RelayMap,
+    RelayMapId, Report, Request, Route, Shown, ShredBitmap, Status, ValidatorIndex,
 };
 use kestrel_shred::{BlockRef, CodedSet, Header, SecretKey, SetId, Slot};
 
@@ -107,9 +107,6 @@ impl From<AnyReport> for Report {
         Self {
             position: Position([round_trips; LANDMARKS]),
             delivery_percent: Some(delivery_percent).filter(|&percent| percent <= 100),
-            carries: RateCode(round_trips ^ delivery_percent),
-            is_full: delivery_percent > 100,
-            has_overflowed: delivery_percent > 200,
             suspects: bits(suspects).map(usize::from).collect(),
         }
     }

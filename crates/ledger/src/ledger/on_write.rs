@@ -26,7 +26,13 @@ impl Ledger {
                 false
             }
             true => self.write_queue.bulk.offer(&mut self.out, &self.forks, set),
-            false => self.write_queue.offer(&link.env, &mut self.out, set, unrecorded),
+            false => {
+                let has_room = self.write_queue.offer(&link.env, &mut self.out, set, unrecorded);
+                if !has_room {
+                    link.out.law.note_slow_disk(link.env.now);
+                }
+                has_room
+            }
         };
         if !is_taken {
             link.out.count(Counter::UnstoredSets);

@@ -32,6 +32,7 @@ impl Outputs {
             // An address that may be a stranger's is sent no byte more than it must be (T4).
             self.peers.is_confirmed(env.now, to).then_some(())?;
             let receipt = self.receipts.give(env.now, to, &self.lines.counts(to))?;
+            let receipt = self.law.fill_in(env.now, receipt);
             let Body::Message(bytes) = Message::Receipt(receipt).encode() else { return None };
             Some(bytes)
         };
@@ -42,10 +43,10 @@ impl Outputs {
     pub fn take_notice(&mut self, env: &Env, notice: Notice) {
         match notice {
             Notice::Doubt(peer) => self.ask_for_process(env, peer),
-            Notice::Receipt { from, message, at, .. } => {
-                if let Ok(Message::Receipt(receipt)) = Message::parse(&message)
-                    && self.receipts.take(at, from, &receipt)
-                {
+            Notice::Receipt { from, message, time, at } => {
+                let Ok(Message::Receipt(receipt)) = Message::parse(&message) else { return };
+                self.law.note_receipt(at, from, (&receipt, time), &self.lines.counts(from));
+                if self.receipts.take(at, from, &receipt) {
                     self.sizes.suspect(from);
                 }
             }
@@ -96,10 +97,7 @@ impl Outputs {
             return false;
         }
         let asked_only_that = challenge == self.process_challenge(from, nonce);
-        if asked_only_that
-            || challenge == self.peers.challenge(from, nonce)
-            || challenge == self.peers.gauge_challenge(from, nonce)
-        {
+        if asked_only_that || challenge == self.peers.challenge(from, nonce) {
             self.lines.introduce(env.now, from, nonce.time(), introduction);
         }
         asked_only_that

@@ -11,7 +11,7 @@ use crate::cluster::Cluster;
 use crate::cluster::epoch::{UNDECLARED_LINK_MBIT, ValidatorIndex};
 use crate::io::compute::Compute;
 use crate::io::outcome::DropReason;
-use crate::policy::{FULL_FOR, PULSE};
+use crate::policy::PULSE;
 use crate::rate_limiter::Rate;
 use crate::schedule::Schedule;
 use crate::schedule::openings::Openings;
@@ -171,11 +171,6 @@ impl Env {
     pub fn next_pulse(&self, after: Time) -> Time {
         let (period, phase) = (PULSE.as_nanos() as u64, KeyPrefix::from(&self.public_key).0);
         Time(after.0.saturating_add(period - (after.0 % period + phase % period) % period))
-    }
-
-    /// Whether this process is too young to have measured what it carries.
-    pub fn is_new(&self) -> bool {
-        self.now < self.started + FULL_FOR
     }
 
     /// Whether the running epoch lists this node.

@@ -14,7 +14,6 @@ use crate::cluster::auth::Authenticator;
 use crate::cluster::epoch::ValidatorIndex;
 use crate::cluster::guests::{Guests, Precedence};
 use crate::envelope::{Lines, Packer, Unpacker, halves};
-use crate::gauge::Gauge;
 use crate::io::counters::{Counter, Counters};
 use crate::io::env::Env;
 use crate::io::outcome::{Accepted, DropReason};
@@ -22,6 +21,7 @@ pub use crate::io::pacer::Priority;
 use crate::io::pacer::{DRAIN_STEP, Pacer};
 use crate::io::port::Port;
 use crate::io::run::{Parcel, Run};
+use crate::law::Law;
 use crate::parts;
 use crate::paths::sizes::Sizes;
 use crate::peers::Peers;
@@ -64,7 +64,7 @@ pub struct Outputs {
     pub lines: Lines,
     pub(super) packer: Packer,
     pub(super) unpacker: Unpacker,
-    pub gauge: Gauge,
+    pub law: Law,
     pub sizes: Sizes,
     pub clocks: PeerClocks,
     pub receipts: Receipts,
@@ -85,7 +85,7 @@ pub struct Outputs {
     waiting_for_guests: [VecDeque<(ValidatorIndex, Body)>; 2],
     /// How far everything sent so far has filled this node's link.
     pub(super) pacer: Arc<Pacer>,
-    /// The same at the rate that the gauge has measured, while it has one. Only recovery waits for this.
+    /// The same at the rate of its grant, while it has one. Only recovery waits for this.
     measured_link: RateLimiter,
     last_nonce: Time,
 }
@@ -113,7 +113,7 @@ impl Outputs {
             waiting_for_guests: Default::default(),
             pacer: Arc::new(Pacer::new(now)),
             measured_link: RateLimiter::default(),
-            gauge: Gauge::new(now),
+            law: Law::new(now),
             sizes: Sizes::default(),
             last_nonce: now,
         }
@@ -299,8 +299,8 @@ impl Outputs {
     /// Measures and counts datagrams for which the pacer has been charged.
     pub(super) fn note_sent(&mut self, env: &Env, datagrams: usize, total_len: usize) {
         let bytes = total_len + datagrams * IP_UDP_BYTES;
-        self.gauge.traffic.sent += bytes as u64;
-        if let Some(limit) = self.gauge.limit(env.now) {
+        self.law.traffic.sent += bytes as u64;
+        if let Some(limit) = self.law.grant() {
             // A longer queue than this has dropped the rest.
             let longest = 3 * STANDING_QUEUE;
             self.measured_link.admit(env.now, limit.times(USABLE_SHARE).time_for(bytes), longest);
@@ -337,7 +337,7 @@ impl Outputs {
     pub fn has_nothing_spare_until(&self, env: &Env) -> Option<Time> {
         let burst = STANDING_QUEUE / 2;
         // Sending would take the time for reading, and would answer statuses that have grown stale in the socket.
-        if self.gauge.is_starved(env.now) {
+        if self.law.is_starved() {
             return Some(env.now + burst);
         }
         let is_busy = self.measured_link.backlog(env.now) > burst;
@@ -346,15 +346,12 @@ impl Outputs {
 
     /// What this node carries each way: its declared link, or less if it has measured less.
     pub fn link_rate(&self, env: &Env) -> Rate {
-        self.gauge.limit(env.now).map_or(env.link_rate, |limit| limit.min(env.link_rate))
+        self.law.grant().map_or(env.link_rate, |limit| limit.min(env.link_rate))
     }
 
-    /// The peer that the gauge probes in `seat`. Only a member that probes and hears the others has a panel.
-    pub fn panel_member(&self, env: &Env, seat: usize) -> Option<ValidatorIndex> {
-        let me = env.me.filter(|_| {
-            env.cluster.settings().relay_maps && env.is_member() && !self.is_following()
-        })?;
-        self.peers.panel_member(env.cluster.epoch_at(env.now), me, seat)
+    /// The share of packets that a hop loses, as far as sending more makes up for it.
+    pub fn loss(&self) -> Option<f64> {
+        self.peers.loss().map(|it| self.law.loss_to_cover(it))
     }
 
     /// When a full packet may be sent to a follower: once all other traffic has gone on, and the link has
@@ -448,6 +445,7 @@ impl Outputs {
         self.clocks.forget_peer(peer);
         self.receipts.forget_peer(peer);
         self.sizes.forget_peer(peer);
+        self.law.forget_peer(peer);
         self.parcels.retain(|parcel| parcel.to != peer);
     }
 

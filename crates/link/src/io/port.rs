@@ -26,7 +26,7 @@ pub trait Port {
     fn link_busy_until(&mut self, env: &Env, priority: Priority) -> Option<Time>;
     fn send_run(&mut self, env: &Env, to: ValidatorIndex, run: &Run, is_bulk: bool);
 
-    /// Notes a datagram for the gauge.
+    /// Notes a datagram for the law.
     fn note_received(&mut self, datagram_len: usize, is_repair: bool);
     /// Notes that `from` has just been in touch.
     fn note_heard(&mut self, env: &Env, from: ValidatorIndex);
@@ -86,7 +86,7 @@ impl Port for Outputs {
     }
 
     fn note_received(&mut self, datagram_len: usize, is_repair: bool) {
-        self.gauge.note_received(datagram_len, is_repair);
+        self.law.note_received(datagram_len, is_repair);
     }
 
     fn note_heard(&mut self, env: &Env, from: ValidatorIndex) {

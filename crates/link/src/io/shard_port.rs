@@ -105,8 +105,8 @@ impl Tally {
         let Link { env, out, .. } = link;
         self.counters.iter().for_each(|(counter, n)| out.count_many(counter, n as usize));
         out.note_sent(env, self.sent.0, self.sent.1);
-        out.gauge.traffic.received += self.received.0;
-        out.gauge.traffic.repaired += self.received.1;
+        out.law.traffic.received += self.received.0;
+        out.law.traffic.repaired += self.received.1;
         self.heard.into_iter().for_each(|(from, at)| out.note_heard(env, from, at));
         self.notices.into_iter().for_each(|notice| out.take_notice(env, notice));
         for (to, run, is_bulk) in self.runs {

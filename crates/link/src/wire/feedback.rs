@@ -131,12 +131,6 @@ pub struct Report {
     pub position: Position,
     /// The share of recent first waves' shreds that reached it, in percent, if it has seen enough.
     pub delivery_percent: Option<u8>,
-    /// What it has measured that it carries each way, if that is less than it declares.
-    pub carries: RateCode,
-    /// Whether that measurement is fresh.
-    pub is_full: bool,
-    /// Whether its own buffers have lately dropped packets, which they may do without showing any delay.
-    pub has_overflowed: bool,
     /// The ranks of the relays that have lately failed to deliver what they owed it.
     pub suspects: Bitmap,
 }
@@ -144,15 +138,7 @@ pub struct Report {
 impl Default for Report {
     /// The report of a node that has observed nothing.
     fn default() -> Self {
-        let (carries, is_full, has_overflowed, suspects) = Default::default();
-        Self {
-            position: Position::UNKNOWN,
-            delivery_percent: None,
-            carries,
-            is_full,
-            has_overflowed,
-            suspects,
-        }
+        Self { position: Position::UNKNOWN, delivery_percent: None, suspects: Bitmap::default() }
     }
 }
 
@@ -162,10 +148,6 @@ impl Report {
     pub(crate) fn write_to(&self, out: &mut Vec<u8>) {
         out.put_slice(&self.position.0);
         out.put_u8(self.delivery_percent.unwrap_or(Self::NO_DELIVERY));
-        out.put_slice(&[
-            self.carries.0,
-            u8::from(self.is_full) | u8::from(self.has_overflowed) << 1,
-        ]);
         out.put_slice(&self.suspects.0);
     }
 
@@ -176,17 +158,6 @@ impl Report {
             percent @ ..=100 => Some(percent),
             _ => return None,
         };
-        let carries = RateCode(rest.try_get_u8().ok()?);
-        let flags = rest.try_get_u8().ok().filter(|&flags| flags < 4)?;
-        let (is_full, has_overflowed) = (flags & 1 != 0, flags & 2 != 0);
-        let suspects = Bitmap::read(rest)?;
-        Some(Self {
-            position: Position(position),
-            delivery_percent,
-            carries,
-            is_full,
-            has_overflowed,
-            suspects,
-        })
+        Some(Self { position: Position(position), delivery_percent, suspects: Bitmap::read(rest)? })
     }
 }

@@ -13,10 +13,23 @@ pub struct Receipt {
     pub numbers: u32,
     /// How many of them the sender has handled. It wraps.
     pub handled: u32,
-    /// The kB of blocks a second that the sender can take, or [`Self::UNLIMITED`].
+    /// The kB a second that the sender can take on the wire, each way, or [`Self::UNLIMITED`].
     pub grant: u32,
-    /// 0 if the sender is not full, and otherwise 1 for its link, 2 for its processor and 3 for its disk.
-    pub cause: u8,
+    /// Which of the sender's parts cannot keep up, if any.
+    pub cause: Option<Bottleneck>,
+}
+
+/// The part of a node that cannot take the stream.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display, strum::FromRepr)]
+#[strum(serialize_all = "lowercase")]
+#[repr(u8)]
+pub enum Bottleneck {
+    /// Datagrams queue or are lost before they reach its socket, or after they have left it.
+    Link = 1,
+    /// They wait in its own buffers, or overflow those.
+    Processor,
+    /// It drops sets because too many wait to be written.
+    Disk,
 }
 
 impl Receipt {
@@ -30,7 +43,7 @@ impl Receipt {
 
     pub(crate) fn write_to(&self, out: &mut Vec<u8>) {
         [self.numbers, self.handled, self.grant].into_iter().for_each(|it| out.put_u32_le(it));
-        out.put_u8(self.cause);
+        out.put_u8(self.cause.map_or(0, |it| it as u8));
     }
 
     pub(crate) fn read(word: u64, rest: &mut &[u8]) -> Option<Self> {
@@ -40,7 +53,10 @@ impl Receipt {
             numbers: rest.try_get_u32_le().ok()?,
             handled: rest.try_get_u32_le().ok()?,
             grant: rest.try_get_u32_le().ok()?,
-            cause: rest.try_get_u8().ok().filter(|&it| it <= 3)?,
+            cause: match rest.try_get_u8().ok()? {
+                0 => None,
+                code => Some(Bottleneck::from_repr(code)?),
+            },
         })
     }
 }

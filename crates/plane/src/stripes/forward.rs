@@ -28,12 +28,15 @@ use super::spares::SpareSeats;
 use crate::relay::forward::for_a_leaf;
 use crate::relay::run::{Group, MAX_WAITING, Pause, Sending, Waiting, longest_run};
 use crate::router::Shared;
-use crate::tree::Child;
+use crate::tree::{Child, pace};
 
 /// How far a carrier may run ahead of the stream, which lets a whole block pass at the speed of an ordinary link.
 pub const FEED_BURST: Duration = ms(280);
 /// How far a head may run ahead of its share.
 pub const HEAD_BURST: Duration = ms(150);
+
+/// A head scales its budgets by its grant, with this much slack, since the budgets of a fast link are a small part of it.
+const BUDGET_FOR_A_GRANT: f64 = 2.0;
 
 /// A first wave is urgent from this long before its slot until this long after it, which covers a wrong clock and the
 /// way across the world.
@@ -221,7 +224,16 @@ impl Forwarder {
             Errand::Lap => (0..budgets, layout.most_seats()),
             Errand::Spread { .. } => (own..own + 1, (STRIPES / budgets) as f64),
         };
-        let cost = layout.seat_rate().times(share * seats).time_for(hop.bytes(env, shred));
+        // A head that has been full holds the leaders to its grant, so that one which ignores it harms only its own lane.
+        let common = pace::common_link(&env.cluster, shred.signed_header().slot);
+        let granted = match out.link_rate(env) {
+            rate if rate < env.link_rate => {
+                (BUDGET_FOR_A_GRANT * rate.0 as f64 / common.0 as f64).min(1.0)
+            }
+            _ => 1.0,
+        };
+        let cost =
+            layout.seat_rate().times(share * seats * granted).time_for(hop.bytes(env, shred));
         let mut as_head = self.as_head.lock();
         if as_head.len() < budgets {
             as_head.resize(budgets, FairBudget::default());

@@ -137,10 +137,9 @@ impl Protocol {
         self.broadcast.signer_fault()
     }
 
-    /// Whether the waves have failed to bring most of the recent blocks, as they do when the node's
-    /// link or processor cannot keep up with them (O1).
+    /// Whether the node has for seconds been sent more than it handles (O1).
     pub fn is_overloaded(&self, now: Time) -> bool {
-        self.broadcast.is_overloaded(now)
+        self.link.out.law.is_overloaded(now)
     }
 
     /// The rate in Mbit/s that waves may reach on this node's link: that of an ordinary validator's

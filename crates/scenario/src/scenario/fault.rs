@@ -132,6 +132,8 @@ pub enum FaultKind {
     },
     /// The nodes report that nothing reaches them, and accuse every other relay.
     Complain {},
+    /// The nodes lead as if no grant limited them.
+    Greedy {},
     /// The nodes resend old and duplicate shreds.
     Replay {
         /// The total packets a second that each picked node sends.
@@ -310,6 +312,7 @@ impl FaultKind {
             Self::Mute {} => "mute",
             Self::Stall { .. } => "stall",
             Self::Complain {} => "complain",
+            Self::Greedy {} => "greedy",
             Self::Replay { .. } => "replay",
             Self::Flood { .. } => "flood",
             Self::Leech { .. } => "leech",
@@ -377,6 +380,7 @@ impl FaultKind {
                 | Self::Mute {}
                 | Self::Stall { .. }
                 | Self::Complain {}
+                | Self::Greedy {}
         )
     }
 

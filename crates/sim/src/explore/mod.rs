@@ -5,6 +5,7 @@
 
 mod choice;
 mod draw;
+mod overloads;
 mod upheavals;
 
 use std::num::NonZeroUsize;
@@ -16,6 +17,7 @@ use kestrel_check::report::{Concern, Finding};
 use kestrel_scenario::scenario::{Network, Scenario};
 
 pub use self::draw::{draw, draw_under_consensus, draw_with_lanes, draw_with_shards};
+pub use self::overloads::draw_overloaded;
 use crate::Options;
 
 /// A scenario in which a promise is broken.
@@ -28,7 +30,7 @@ pub struct Failure {
 }
 
 /// Runs the scenario of each seed, on `threads` threads, and returns the failures in order of seed.
-/// Some seeds are run again under consensus, with lanes or with several shards. `progress` is called as each
+/// Some seeds are run again under consensus, with lanes, with several shards or under overload. `progress` is called as each
 /// seed ends.
 pub fn explore(
     seeds: Range<u64>,
@@ -44,6 +46,7 @@ pub fn explore(
                 .or_else(|| failure(draw_with_lanes(seed)?))
                 .or_else(|| failure(draw_with_shards(seed)?))
                 .map(shrink)
+                .or_else(|| failure(draw_overloaded(seed)?))
         });
         Vec::from_iter(tried.inspect(|failure| progress(failure.as_ref())).flatten())
     };
@@ -58,7 +61,9 @@ pub fn explore(
 fn failure(scenario: Scenario) -> Option<Failure> {
     let options = Options { threads: Some(NonZeroUsize::MIN), events: None };
     let run = crate::run(scenario.clone(), &options, |_, _| {}).expect("drawn scenarios are valid");
-    let mut findings = check(&run.record).findings;
+    let mut report = check(&run.record);
+    overloads::judge(&mut report);
+    let mut findings = report.findings;
     // A fault that is drawn at random may find no node to pick, which says nothing against the nodes.
     let idle = run.record.script.idle_faults();
     findings.retain(|finding| finding.concern != Concern::Note && !idle.contains(&finding.why));

@@ -193,7 +193,6 @@ fn a_node_that_catches_up_near_the_limit_makes_no_block_late() {
 
 // Bug 742.
 #[test]
-#[should_panic(expected = "a block was late")]
 fn blocks_are_on_time_behind_policers_that_nobody_declared() {
     let scenario = "
         slots = 20

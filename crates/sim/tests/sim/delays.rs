@@ -90,7 +90,6 @@ fn longer_routes_that_begin_to_lose_packets_make_no_leader_refuse_a_block() {
 
 // Bug 1150.
 #[test]
-#[should_panic(expected = "a block was late")]
 fn longer_routes_that_begin_to_lose_packets_make_no_block_late() {
     for report in longer_lossy_routes(30).map(|record| check(&record)) {
         assert!(report.passed(), "a block was late:\n{report}");

@@ -167,7 +167,6 @@ fn sixteen_lanes_that_fill_the_processors_are_on_time() {
 
 // Bug 739.
 #[test]
-#[should_panic(expected = "to be refused")]
 fn a_refusal_does_not_hold_up_its_client_for_twenty_slots() {
     let changes =
         ["validators.count=16", "blocks.size='60kB'", "fault.0.cpu_share=0.06", "settle_s=3"];

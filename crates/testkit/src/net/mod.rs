@@ -142,6 +142,8 @@ pub struct Node {
     pub lateness: Duration,
     /// If this is set, its packets pass a link of so many Mbit/s, whose queue holds 100 ms. No node is told.
     pub uplink_mbit: Option<u64>,
+    /// A receipt that it puts before each of its messages, where it counts in place of the true one.
+    pub false_receipt: Option<Body>,
     uplink_free_at: Time,
 }
 
@@ -333,6 +335,7 @@ impl Net {
             paused: false,
             lateness: Duration::ZERO,
             uplink_mbit: None,
+            false_receipt: None,
             uplink_free_at: Time(0),
         }
     }
@@ -460,7 +463,11 @@ impl Net {
             recording.push(Sent { at: self.now, from, to, body: sent.body.clone() });
         }
         let body = (self.meddler)(from, to, sent.body.clone());
-        let link = self.nodes[from].protocol.link_mut();
+        let Node { protocol, false_receipt, .. } = &mut self.nodes[from];
+        let link = protocol.link_mut();
+        if let Some(receipt) = false_receipt.clone().filter(|_| !sent.is_bulk) {
+            link.out.pack_one(Transmit { body: receipt, ..sent });
+        }
         let is_lost = body.is_none();
         if is_lost && self.packs {
             return;

@@ -68,6 +68,9 @@ pub fn launch(script: Arc<Script>, options: &Options) -> Result<Cluster, Cluster
     if script.scenario.validators.votes_per_second.is_some() {
         return Err(ClusterError::OnlySimulated("validators.votes_per_second"));
     }
+    if script.faults.iter().any(|it| it.kind == FaultKind::Greedy {}) {
+        return Err(ClusterError::OnlySimulated("greedy"));
+    }
     let mut injected = script.faults.iter().filter(|it| it.external_margin.is_none());
     if injected.any(|it| matches!(it.kind, FaultKind::Slow { sync_ms: Some(_), .. })) {
         return Err(ClusterError::OnlySimulated("sync_ms"));

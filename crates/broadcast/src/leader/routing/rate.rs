@@ -8,13 +8,15 @@
 use kestrel_link::cluster::settings::Settings;
 use kestrel_link::io::env::Env;
 use kestrel_link::rate_limiter::Rate;
+use kestrel_link::wire::packet::{IP_UDP_BYTES, MAX_DATAGRAM_BYTES, SHRED_ENVELOPE_BYTES};
 use kestrel_shred::BareShred;
 
 use crate::policy::{LOSS_WORTH_A_SECOND_COPY, MARGIN, MARGIN_WITH_PARTNERS, UNNOTICED_FAILURES};
 use crate::tree::pace::USABLE_SHARE;
 
-/// What a first wave takes on a link for each shred, counting the whole shreds among the bare.
-pub(in crate::leader) const MEAN_PACKET_BYTES: usize = BareShred::BYTES * 9 / 8;
+/// What a first wave takes on a link for each shred, if one in four is whole.
+pub(in crate::leader) const MEAN_PACKET_BYTES: usize =
+    (3 * (BareShred::BYTES + SHRED_ENVELOPE_BYTES) + MAX_DATAGRAM_BYTES) / 4 + IP_UDP_BYTES;
 
 /// The hops from the leader to a leaf.
 #[derive(Clone, Copy)]

@@ -189,7 +189,7 @@ impl FirstWave {
     }
 
     /// Sets the pace for the next sets of a block that is likely to have this many `bytes`. It takes this `part` of the
-    /// members' links, and is `boost` times what has been measured, if the declared links allow that.
+    /// members' links, and is `boost` times what has been granted, if the declared links allow that.
     pub(in crate::leader) fn set_pace(
         &mut self,
         env: &Env,
@@ -207,7 +207,9 @@ impl FirstWave {
         // A leader that has measured nothing goes by what it would believe of any such member.
         let rank = env.cluster.epoch(self.slot).rank(env.cluster.leader(self.slot));
         self.own_limit = links.own.or_else(|| links.reported[rank?].rate());
-        let own = self.own_limit.map_or(Duration::ZERO, |own| own.time_for(MAX_DATAGRAM_BYTES));
+        let own = self.own_limit.map_or(Duration::ZERO, |own| {
+            own.times(SHARE_OF_A_FULL_LINK).time_for(MAX_DATAGRAM_BYTES + IP_UDP_BYTES)
+        });
         // No measurement may slow a block down so much that it has to be given up.
         let shreds = env.cluster.settings().coding.sets(bytes) * self.wave.routes.shreds_per_set();
         let measured = time_per_shred(links)
@@ -216,6 +218,7 @@ impl FirstWave {
             .min(SEND_BY * 3 / 4 / shreds.max(1) as u32);
         let declared = time_per_shred(&Links::declared(env, self.slot, self.loss));
         self.wave.time_per_shred = measured.div_f64(boost).max(declared);
+        self.wave.is_even = links.is_limited();
         self.direct_rate = links.fastest(env, self.slot, bytes).times(USABLE_SHARE * part);
     }
 
@@ -262,6 +265,10 @@ impl FirstWave {
         if sets.last().is_some_and(|set| set.header().last) {
             self.queue_tail(env, out);
         }
+    }
+
+    pub(in crate::leader) fn time_per_shred(&self) -> Duration {
+        self.wave.time_per_shred
     }
 
     /// How long a full set takes to leave.
@@ -348,6 +355,10 @@ impl FirstWave {
     }
 
     fn queue_tail(&mut self, env: &Env, out: &mut Outputs) {
+        // Extra shreds only save time, which on full links they cost.
+        if self.wave.is_even {
+            return;
+        }
         let tail = ms(env.cluster.settings().tail_ms.into());
         let recent = self.sets.iter().filter(|set| env.now < set.sent_at + tail).count();
         let most_for_each_sent = match self.wave.routes {

@@ -12,8 +12,8 @@ use kestrel_link::io::env::Env;
 use kestrel_link::time::{Time, ms};
 
 use super::first_wave::FirstWave;
+use crate::leader::admission::Admission;
 use crate::leader::publication::{Feed, Publication};
-use crate::leader::throttle::Throttle;
 use crate::relay::run::longest_run;
 use crate::tree::pace;
 
@@ -37,7 +37,7 @@ impl Hold {
         env: &Env,
         wave: &mut FirstWave,
         publication: &Publication,
-        Throttle { outlook, links, .. }: &Throttle,
+        Admission { outlook, links, .. }: &Admission,
     ) -> Option<Time> {
         let (sent, held) = (wave.sets.len(), publication.waiting_sets(env));
         if publication.feed != Feed::Open {
@@ -54,7 +54,7 @@ impl Hold {
         // Heads that serve everyone make runs of a single set's shreds. Links at their limit would take a run for a queue.
         // And nothing foretells the end of a block that ends before its slot.
         let may_hold = settings.uses_relays(env.cluster.epoch(wave.slot).members().len())
-            && links.median.or(links.own).is_none()
+            && !(links.is_limited() || links.fears_bursts)
             && !outlook.comes_whole;
         if may_hold && held < longest.min(shared - sent % shared) && gap > each {
             let to_come = settings.coding.sets(outlook.likely_bytes).saturating_sub(given) as u32;

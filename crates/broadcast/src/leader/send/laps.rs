@@ -18,7 +18,6 @@ use kestrel_link::wire::relay_map::RelayMapId;
 use kestrel_shred::{Shape, Slot};
 
 use super::first_wave::{FirstWave, SentSet};
-use crate::feedback::outcome::SlotOutcome;
 use crate::leader::routing::rate::enough_shreds;
 use crate::partners::echo::{Echo, Way};
 use crate::policy::{
@@ -59,6 +58,8 @@ pub(in crate::leader) struct Laps {
     /// By rank, as of the last review that left shreds queued.
     is_up: Vec<bool>,
     review_at: Time,
+    /// How many shreds have left since this was last taken.
+    pub(in crate::leader) sent: u32,
     /// Whether queued shreds were last held up by the leader's own link.
     pub(in crate::leader) is_behind: bool,
     /// Both are [`Time::NEVER`] until then.
@@ -76,6 +77,7 @@ impl Laps {
             queues: Default::default(),
             is_up: Vec::new(),
             review_at: Time(0),
+            sent: 0,
             is_behind: false,
             last_byte_at: Time::NEVER,
             first_wave_ended: Time::NEVER,
@@ -113,7 +115,8 @@ impl Laps {
         while let Some(lap) = self.queues.iter().position(|queue| !queue.is_empty()) {
             // A later lap may run less far ahead of the pace, and so yields to the earlier laps of the leader's other slots.
             let burst = REVIEW_PERIOD * (1 + LAPS - lap) as u32 / 2;
-            let must_yield = out.has_nothing_spare_until(env);
+            // Only the leader can make up for what most members lack. Silence does not show that they do.
+            let must_yield = out.has_nothing_spare_until(env).filter(|_| !self.echo.is_heard());
             if let Some(go_on) = must_yield.or_else(|| out.link_busy_until(env, Priority::OwnBlock))
             {
                 self.is_behind = true;
@@ -122,6 +125,7 @@ impl Laps {
                 return Some(pace.drains_to(burst * 3 / 4).min(self.review_at));
             }
             self.send_next(env, out, maps, first_wave, lap);
+            self.sent += 1;
         }
         Some(self.review_at)
     }
@@ -140,9 +144,9 @@ impl Laps {
         self.delivery.is_some()
     }
 
-    /// How the waves of a block with these `sets` went, if the echo has said anything.
-    pub(in crate::leader) fn outcome(&self, sets: &[SentSet]) -> Option<SlotOutcome> {
-        self.echo.is_heard().then(|| SlotOutcome::of_own_slot(self.slot, self.is_confirmed(sets)))
+    /// Whether the echo has said that most members have all these `sets`.
+    pub(in crate::leader) fn have_arrived(&self, sets: &[SentSet]) -> bool {
+        self.echo.is_heard() && self.is_confirmed(sets)
     }
 
     fn is_confirmed(&self, sets: &[SentSet]) -> bool {

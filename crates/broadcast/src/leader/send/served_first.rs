@@ -16,9 +16,9 @@ use kestrel_shred::Slot;
 use super::batch::Run;
 use super::direct::{BURST, Direct};
 use super::first_wave::SentSet;
+use crate::leader::admission::Admission;
 use crate::leader::routing::hops::direct_shreds;
 use crate::leader::routing::rate::MEAN_PACKET_BYTES;
-use crate::leader::throttle::Throttle;
 use crate::policy::{PARTNERS_TAKE, TIME_AT_A_HEAD};
 
 /// One member's copy.
@@ -45,7 +45,7 @@ impl ServedFirst {
         &mut self,
         env: &Env,
         out: &Outputs,
-        (slot, Throttle { links, part_of_pace, .. }): (Slot, &Throttle),
+        (slot, Admission { links, part_of_pace, .. }): (Slot, &Admission),
         named: &[ValidatorIndex],
     ) {
         let epoch = env.cluster.epoch(slot);

@@ -1,0 +1,221 @@
+//! Keeping one block within its lane's [share](super::shares) of what the network carries (O4).
+//!
+//! Whether a block is taken is decided before any of it is signed, and never again.
+//!
+//! ```text
+//!            it fits, or its lane has room
+//! waiting ────────────────────────────────────────────► signed
+//!    │ the next leader could no longer see it in time     ▲
+//!    └──────────► passed over ── it fits, or soon will ───┘
+//!                    └─────── its size was stated, or 5 slots pass ──► refused
+//! ```
+
+use std::time::Duration;
+
+use kestrel_link::io::counters::Counter;
+use kestrel_link::io::env::Env;
+use kestrel_link::io::outputs::Outputs;
+use kestrel_link::time::{Time, ms};
+use kestrel_shred::Slot;
+
+use super::broadcast::Shared;
+use super::links::Links;
+use super::outlook::Outlook;
+use super::publication::{Feed, Publication};
+use super::send::first_wave::FirstWave;
+use super::shares::{LONGEST_BATCH, NOTICED_WITHIN, Shares};
+use crate::leader::errors::PublishError;
+use crate::leader::notice::Notice;
+use crate::policy::{REVIEW_PERIOD, SEND_BY};
+use crate::tree::pace::largest_batch;
+
+/// The grant of a full network wavers by up to this factor. A greater rise shows that the links have mended.
+const WAVERING: f64 = 1.5;
+/// A block that has been passed over waits for such a rise for at most this many slots.
+const SLOTS_TO_WAIT: u32 = 5;
+/// The grant moves on between the advice and the block, so a block may be this many times what fits.
+const SLACK: f64 = 1.05;
+/// A long block goes at this many times its pace for this long. Links that have not mended can just queue that.
+const PROBE: (f64, Duration) = (1.5, ms(250));
+
+#[derive(Clone, Copy)]
+enum Stage {
+    Unasked,
+    WaitingSince(Time),
+    /// Since when, and the bytes that fitted a slot then.
+    PassedOver(Time, usize),
+}
+
+pub(super) struct Admission {
+    slot: Slot,
+    pub(super) outlook: Outlook,
+    pub(super) links: Links,
+    /// The largest block that its lane carries in every slot.
+    fitting: usize,
+    /// The part of each member's link at which the block is sent, since the other lanes send at the same time.
+    pub(super) part_of_pace: f64,
+    /// When those are next brought up to date.
+    pub(super) review_at: Time,
+    stage: Stage,
+    /// When its probe begins; [`Time::NEVER`] until the block has.
+    probe_at: Time,
+}
+
+impl Admission {
+    pub(super) fn new(env: &Env, out: &Outputs, slot: Slot, outlook: Outlook) -> Self {
+        Self {
+            slot,
+            outlook,
+            links: Links::new(env, out, env.now, slot),
+            fitting: usize::MAX,
+            part_of_pace: 1.0,
+            review_at: env.now,
+            stage: Stage::Unasked,
+            probe_at: Time::NEVER,
+        }
+    }
+
+    /// Makes ready for another block of the slot.
+    pub(super) fn reset(&mut self, env: &Env) {
+        (self.stage, self.review_at) = (Stage::Unasked, env.now);
+    }
+
+    /// Takes what is known of the block by now.
+    pub(super) fn expect(&mut self, env: &Env, publication: &Publication) {
+        let outlook = publication.outlook(self.outlook);
+        if outlook.likely_bytes != self.outlook.likely_bytes && !publication.may_have_signed() {
+            self.review_at = env.now;
+        }
+        self.outlook = outlook;
+    }
+
+    /// Has the first wave follow the members' latest grants.
+    pub(super) fn review(
+        &mut self,
+        env: &Env,
+        out: &Outputs,
+        shares: &mut Shares,
+        first_wave: &mut FirstWave,
+    ) {
+        if env.now < self.review_at {
+            return;
+        }
+        (self.links, self.review_at) =
+            (Links::new(env, out, env.now, self.slot), env.now + REVIEW_PERIOD);
+        self.links.divide(env, shares);
+        self.fitting =
+            Shares::fitting(env, shares.level().min(self.links.led) * shares.steadying().max(1.0));
+        self.part_of_pace = shares.part_of_pace(env, self.slot, self.outlook.likely_bytes);
+        let boost = self.probe(env, out, first_wave);
+        first_wave.set_pace(
+            env,
+            &self.links,
+            self.outlook.likely_bytes,
+            (self.part_of_pace, boost),
+        );
+    }
+
+    /// How many times its pace the block leaves at. A long one goes faster for a while, or until this node feels any
+    /// strain. That shows mended links within a block, and adds no byte to the stream.
+    fn probe(&mut self, env: &Env, out: &Outputs, first_wave: &FirstWave) -> f64 {
+        let (boost, length) = PROBE;
+        if self.probe_at == Time::NEVER && first_wave.is_sending() {
+            // By then the block before has left.
+            self.probe_at = env.now + length;
+        } else if env.now >= self.probe_at && !out.law.is_clear() {
+            self.probe_at = Time(0);
+        }
+        let takes = self.outlook.likely_bytes as f64 / (self.links.capacity * self.part_of_pace);
+        let is_due = env.now >= self.probe_at && env.now - self.probe_at <= length;
+        if is_due && takes > 2.0 * length.as_secs_f64() { boost } else { 1.0 }
+    }
+
+    /// Whether the block is likely to be larger than what its lane carries in a slot.
+    pub(super) fn is_over_capacity(&self) -> bool {
+        self.outlook.likely_bytes as f64 > self.fitting as f64 * SLACK
+    }
+
+    /// The most sets in a batch. They all arrive only as it ends.
+    pub(super) fn most_sets_at_once(&self, env: &Env) -> usize {
+        let most = largest_batch(&env.cluster, self.links.common);
+        let bytes = self.links.capacity * self.part_of_pace * LONGEST_BATCH.as_secs_f64();
+        let sets = env.cluster.settings().coding.sets(bytes as usize);
+        if self.links.is_limited() { sets.clamp(1, most) } else { most }
+    }
+
+    /// Returns whether the block may not begin yet. It is refused once it no longer can.
+    pub(super) fn holds_back(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        shared: &mut Shared,
+        (publication, first_wave): (&mut Publication, &FirstWave),
+    ) -> bool {
+        if publication.may_have_signed() || !publication.is_ready_to_sign(env) {
+            return false;
+        }
+        let (slot_len, bytes) = (env.cluster.clock().slot_len, self.outlook.likely_bytes);
+        let time_left = env.schedule().end(self.slot) + SEND_BY - env.now;
+        let len = publication.stated_len.unwrap_or(publication.len);
+        // A block that would take under a slot is late, and not too large.
+        let is_too_long = first_wave.time_for(env, len) > time_left.max(slot_len);
+        // This node's own link must be free too, however many lanes it leads.
+        let at_once = (self.links.led / (self.links.capacity * self.part_of_pace)).floor().max(1.0);
+        let lane = env.lanes().lane_of(self.slot);
+        let is_busy = shared.sending.iter().filter(|&&it| it != lane).count() as f64 >= at_once
+            || shared.sending.iter().filter(|&&it| it == lane).count() > 1;
+        let has_room = || !is_busy && shared.shares.has_room(env, self.slot, bytes);
+        let may_begin = match self.stage {
+            Stage::PassedOver(_, fitted) if bytes > fitted && !self.has_mended(fitted) => {
+                bytes <= self.fitting && has_room()
+            }
+            _ => !self.is_over_capacity() || has_room(),
+        };
+        if may_begin && !is_too_long {
+            return false;
+        }
+        if let Stage::Unasked = self.stage {
+            self.stage = Stage::WaitingSince(env.now);
+        }
+        if let Stage::WaitingSince(since) = self.stage
+            && (is_too_long
+                || shared.has_later_block
+                || env.now >= since + slot_len.saturating_sub(NOTICED_WITHIN))
+        {
+            self.stage = Stage::PassedOver(env.now, self.fitting);
+        }
+        if let Stage::PassedOver(since, _) = self.stage {
+            let is_unknown = publication.feed == Feed::Open && len <= self.fitting;
+            let is_in_vain = publication.stated_len.is_some() || !self.links.is_limited();
+            let is_over =
+                env.now >= since + slot_len * SLOTS_TO_WAIT || time_left <= slot_len * 3 / 2;
+            if is_over || (is_in_vain && !is_unknown) {
+                self.refuse(out, publication, shared.notices);
+            }
+        }
+        true
+    }
+
+    /// Whether the grant has risen far beyond what `fitted`, and the block will soon fit.
+    fn has_mended(&self, fitted: usize) -> bool {
+        self.fitting as f64 >= WAVERING * fitted as f64
+            && WAVERING * self.fitting as f64 >= self.outlook.likely_bytes as f64
+    }
+
+    /// Whether the block is sent only if the grant rises in time.
+    pub(super) fn is_passed_over(&self, publication: &Publication) -> bool {
+        matches!(self.stage, Stage::PassedOver(..)) && !publication.may_have_signed()
+    }
+
+    pub(super) fn refuse(
+        &self,
+        out: &mut Outputs,
+        publication: &mut Publication,
+        notices: &mut Vec<Notice>,
+    ) {
+        publication.is_size_refused = publication.stated_len.is_some();
+        publication.give_up();
+        out.count(Counter::BlocksOverCapacity);
+        notices.push(Notice::Failed(self.slot, PublishError::OverCapacity(self.fitting)));
+    }
+}

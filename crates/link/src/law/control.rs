@@ -1,0 +1,327 @@
+//! The decision at the end of each period: cut the grant, hold it, or let it grow.
+
+use std::time::Duration;
+
+use super::flows::Reading;
+use super::grant::{Grant, Load};
+use super::signs::Signs;
+use super::{Circumstances, LONGEST_WINDOW};
+use crate::policy::{LEAST_SHARE_OF_DECLARED, PROMISED_LOSS};
+use crate::rate_limiter::Rate;
+use crate::time::{Time, ms};
+
+/// The seconds of a growing queue that make a node full: the first time, and while it has a grant.
+pub(super) const FIRST_QUEUE: f64 = 0.1;
+pub(super) const LATER_QUEUE: f64 = 0.025;
+/// The latter is at least this many times the noise, or machines that keep stalling would never be rid of a grant.
+const OVER_NOISE: f64 = 2.0;
+/// This part of such a queue is already a strain.
+const STRAINING_PART: f64 = 0.6;
+/// Datagrams that are delayed by fewer seconds have met no limit.
+const NO_DELAY: f64 = 0.008;
+/// The seconds of queue that no stall explains, however little traffic there is.
+const LONG_QUEUE: f64 = 0.25;
+/// Nothing less is ever granted.
+const LEAST_GRANT: Rate = Rate::mbit(1);
+/// A faster link counts as this fast for [`LEAST_SHARE_OF_DECLARED`].
+const ORDINARY_LINK: Rate = Rate::mbit(1000);
+/// Loss counts once it is this far beyond what the paths and chance explain. First waves cover that much too.
+pub(super) const LOSS_MARGIN: f64 = 0.02;
+/// Sets are judged only for a part of each slot, so they count as short for this long after they were.
+pub(super) const SHORT_FOR: Duration = ms(500);
+/// Making up for lost shreds takes as much room as draining a queue of so many seconds.
+const QUEUE_FOR_A_LOSS: f64 = 0.15;
+/// A cut has shown within this time, so the next follows no sooner.
+pub(super) const REACTION_TIME: Duration = ms(1000);
+/// A node is found full about this long after its grant has become too high.
+const NOTICE_TIME: Duration = ms(400);
+/// Leaders only estimate what their blocks take. So a grant may be corrected to between these times what was handled.
+const CORRECTION: (f64, f64) = (0.9, 1.3);
+/// One reading can be far out. With a queue of under so many seconds, a cut keeps this much of the last, less any loss.
+const STEADINESS: (f64, f64) = (0.15, 0.9);
+/// A grant is dropped once the node has not been full for this long.
+pub(super) const GRANT_LIFETIME: Duration = ms(20_000);
+/// Loss is the paths' own if, after this long, this part of the traffic has not raised the handled share by this factor.
+const TRIAL: (Duration, f64, f64) = (ms(1500), 0.6, 1.15);
+
+/// A path that loses more than this is as good as cut.
+const MOST_PATH_LOSS: f64 = 0.9;
+
+/// How a period went.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum State {
+    #[default]
+    Clear,
+    /// Datagrams queue or are lost.
+    Strained,
+    /// A queue goes on growing, or too much goes on being lost.
+    Full,
+}
+
+/// What a period has measured.
+#[derive(Clone, Copy)]
+pub(super) struct Period {
+    pub inward: Option<Reading>,
+    pub outward: Option<Reading>,
+    /// The most that was sent and received in the latest periods, since a queue shows late.
+    pub most_sent: Rate,
+    pub most_received: Rate,
+    pub received: Rate,
+    /// The same in this period alone.
+    pub just_received: Rate,
+    /// What was being sent so long ago that any harm of it would have shown.
+    pub sent_earlier: Rate,
+    /// For how many periods a burst may last.
+    pub window: usize,
+}
+
+/// One direction, with the rate that was offered to it and the part of that which got past the limit.
+#[derive(Clone, Copy)]
+struct Way {
+    reading: Reading,
+    offered: Rate,
+    passed: f64,
+}
+
+/// A run of periods that were full for their loss.
+#[derive(Clone, Copy)]
+struct Trial {
+    began: Time,
+    /// The most that was offered meanwhile, and the share of it that was handled.
+    offered: Rate,
+    share: f64,
+    /// The lowest share of the whole run.
+    lowest: f64,
+    grant_before: Option<Grant>,
+}
+
+#[derive(Default)]
+pub(super) struct Control {
+    pub state: State,
+    pub is_queued: bool,
+    /// Whether this node or the network is known to be full, so that a small queue counts.
+    pub is_wary: bool,
+    /// The most that the paths may be losing by themselves.
+    most_expected_loss: f64,
+    pub signs: Signs,
+    pub grant: Option<Grant>,
+    /// Whether datagrams were delayed when it was last cut. Otherwise only their loss has shown a limit.
+    pub was_delayed: bool,
+    /// The share of the datagrams that the paths themselves lose, once any has been seen.
+    seen_loss: Option<f64>,
+    /// For how many periods in a row too much has been lost.
+    lossy_periods: usize,
+    /// How many of them lost too much themselves. One outage lowers the share for several periods, and is no limit.
+    losing_periods: usize,
+    trial: Option<Trial>,
+    short_until: Time,
+    clear_periods: usize,
+    /// The most that has arrived while the node was full, since its grant began.
+    most_while_full: Rate,
+}
+
+impl Control {
+    pub(super) fn path_loss(&self) -> f64 {
+        self.seen_loss.map_or(PROMISED_LOSS, |it| it.min(MOST_PATH_LOSS))
+    }
+
+    pub(super) fn step(&mut self, now: Time, period: &Period, given: &Circumstances) {
+        if given.are_sets_short {
+            self.short_until = now + SHORT_FOR;
+        }
+        // The probes' loss rests on few samples.
+        let explained = self.path_loss().max(PROMISED_LOSS);
+        self.most_expected_loss =
+            given.probes_loss.map_or(explained, |it| (2.0 * it).min(explained));
+        // On clean paths nothing but the queues explains short sets.
+        let is_suffering = self.signs.fears_bursts(now)
+            && now < self.short_until
+            && self.most_expected_loss < PROMISED_LOSS;
+        self.is_wary = self.grant.is_some() || given.is_network_full || is_suffering;
+        let ways = self.ways(period);
+        let ways = || ways.into_iter().flatten();
+        let queue = ways().map(|it| it.reading.queue).fold(0.0, f64::max);
+        let noise = ways().map(|it| it.reading.noise).fold(0.0, f64::max);
+        let longest = if self.is_wary {
+            (OVER_NOISE * noise).clamp(LATER_QUEUE, FIRST_QUEUE)
+        } else {
+            FIRST_QUEUE
+        };
+        // Under this rate it is a stall or the weather that holds a node up, and not the traffic.
+        let least = match queue > LONG_QUEUE {
+            true => LEAST_GRANT,
+            false => given.declared.min(ORDINARY_LINK).times(LEAST_SHARE_OF_DECLARED),
+        };
+        let is_lossy = ways().any(|it| self.is_lossy(now, &it.reading));
+        self.lossy_periods = if is_lossy { self.lossy_periods + 1 } else { 0 };
+        let is_losing =
+            |it: &Reading| self.is_lossy(now, &Reading { share: it.latest_share, ..*it });
+        let losing = usize::from(ways().any(|it| is_losing(&it.reading)));
+        self.losing_periods = if is_lossy { self.losing_periods + losing } else { 0 };
+        self.trial.take_if(|_| !is_lossy);
+        self.is_queued = queue > longest;
+
+        let is_full = |Way { reading, offered, .. }: &Way| {
+            let is_growing = reading.queue > longest && reading.growth > 0.0;
+            let is_losing = self.is_lossy(now, reading)
+                && (self.lossy_periods > period.window
+                    || overflows(reading, self.most_expected_loss))
+                && self.losing_periods > 1;
+            (is_growing || is_losing) && *offered >= least
+        };
+        let is_calm = ways().all(|it| {
+            it.reading.delay < NO_DELAY && !loses_over(&it.reading, self.path_loss() - LOSS_MARGIN)
+        });
+        let is_strained = queue > longest * STRAINING_PART
+            || (given.are_sets_short && !is_calm)
+            || ways().any(|it| loses_over(&it.reading, self.path_loss()));
+        self.state = match ways().filter(is_full).max_by_key(|it| it.offered.times(it.passed)) {
+            Some(way) if self.is_loss_the_paths(now, &way) => State::Strained,
+            Some(way) => {
+                let earlier = self.grant.map_or(Rate(0), |_| self.most_while_full);
+                self.most_while_full = earlier.max(period.most_received).max(period.just_received);
+                self.cut(now, &way, queue, least);
+                State::Full
+            }
+            None if is_strained => State::Strained,
+            None => State::Clear,
+        };
+        if ways().any(|it| overflows(&it.reading, self.most_expected_loss)) {
+            self.signs.note_overflow(now);
+        }
+        let is_harmed = now < self.short_until
+            && period.inward.is_some_and(|it| loses_over(&it, PROMISED_LOSS));
+        self.signs.note(now, period, given, self.state == State::Full || is_harmed);
+        self.grow(period, given, is_calm);
+        if let Some(reading) = period.inward {
+            self.follow_loss(1.0 - reading.share, given);
+        }
+        self.grant.take_if(|it| now > it.cut_at + GRANT_LIFETIME || it.rate() >= given.declared);
+    }
+
+    /// Lets the grant grow if the period was clear. It `is_calm` if nothing at all was delayed or lost.
+    fn grow(&mut self, period: &Period, given: &Circumstances, is_calm: bool) {
+        self.clear_periods = if self.state == State::Clear { self.clear_periods + 1 } else { 0 };
+        let proved =
+            if self.clear_periods >= LONGEST_WINDOW { period.sent_earlier } else { Rate(0) };
+        let offered = period.most_received.times(1.0 / (1.0 - self.path_loss()));
+        if let Some(grant) = self.grant.as_mut().filter(|_| self.state == State::Clear) {
+            let load = Load {
+                traffic: offered.max(period.most_sent),
+                proved: proved.max(period.received),
+                beyond_limit: if is_calm {
+                    period.just_received.0 as f64 / self.most_while_full.0 as f64
+                } else {
+                    0.0
+                },
+            };
+            grant.grow(load, given.is_all_wanted);
+        }
+    }
+
+    fn ways(&self, period: &Period) -> [Option<Way>; 2] {
+        let slowing = |it: &Reading| 1.0 + it.growth.max(0.0);
+        let way = |reading, offered| Way {
+            reading,
+            offered,
+            passed: self.kept(&reading) / slowing(&reading),
+        };
+        [
+            period
+                .inward
+                .map(|it| way(it, period.most_received.times(slowing(&it) / it.share.max(0.05)))),
+            // A node with little duty sends little, and finds the way out full only because its peers are.
+            period.outward.map(|it| way(it, period.most_sent.max(period.most_received))),
+        ]
+    }
+
+    /// The part of the datagrams that were handled, of those which the paths did not lose.
+    fn kept(&self, reading: &Reading) -> f64 {
+        (reading.share / (1.0 - self.path_loss())).min(1.0)
+    }
+
+    /// A node that has not been full takes a loss for a limit only if its sets stay short, and either a queue overflows or the
+    /// promises do not cover it. A gross overflow is enough by itself, since a leader hears late of its own sets.
+    fn is_lossy(&self, now: Time, reading: &Reading) -> bool {
+        match self.grant {
+            None => {
+                let is_unexplained = overflows(reading, self.most_expected_loss)
+                    || loses_over(reading, self.path_loss().max(PROMISED_LOSS));
+                let is_gross = overflows(reading, self.path_loss() + 2.0 * PROMISED_LOSS);
+                is_gross || (now < self.short_until && is_unexplained)
+            }
+            Some(_) => loses_over(reading, self.path_loss()),
+        }
+    }
+
+    /// Lowers the grant to what has passed of a full `way`.
+    fn cut(&mut self, now: Time, way: &Way, queue: f64, least: Rate) {
+        let handled = way.offered.times(way.passed);
+        let grant = match self.grant {
+            None => Grant::new(now, handled.max(least)),
+            Some(last) if now < last.cut_at + REACTION_TIME => last,
+            Some(last) => {
+                let corrected = (last.rate_before(NOTICE_TIME).times(way.passed.sqrt()))
+                    .clamp(handled.times(CORRECTION.0), handled.times(CORRECTION.1));
+                let kept =
+                    if queue < STEADINESS.0 { STEADINESS.1 * self.kept(&way.reading) } else { 0.0 };
+                Grant::new(now, corrected.max(last.carried.times(kept)).max(least))
+            }
+        };
+        self.was_delayed = way.reading.delay > LATER_QUEUE;
+        let for_loss = if self.lossy_periods > 0 { QUEUE_FOR_A_LOSS } else { 0.0 };
+        self.grant = Some(grant.draining(queue + for_loss));
+    }
+
+    /// Whether the loss has stayed although far less is offered. If so, the cuts that it led to are taken back.
+    fn is_loss_the_paths(&mut self, now: Time, way: &Way) -> bool {
+        if self.lossy_periods == 0 || self.is_queued || way.reading.growth > FIRST_QUEUE {
+            return false;
+        }
+        let (offered, share) = (way.offered, way.reading.share);
+        let trial = self.trial.get_or_insert(Trial {
+            began: now,
+            offered,
+            share,
+            lowest: share,
+            grant_before: self.grant,
+        });
+        if offered > trial.offered {
+            (trial.offered, trial.share) = (offered, share);
+        }
+        trial.lowest = trial.lowest.min(share);
+        let is_no_better = now > trial.began + TRIAL.0
+            && offered < trial.offered.times(TRIAL.1)
+            && share < trial.share * TRIAL.2;
+        if is_no_better {
+            self.grant = trial.grant_before;
+            self.seen_loss = Some(1.0 - trial.lowest);
+            (self.trial, self.lossy_periods, self.losing_periods) = (None, 0, 0);
+        }
+        is_no_better
+    }
+
+    /// Moves the paths' loss toward what a period has `lost`. A node near its limit loses more for that, and must not get
+    /// used to it, so the estimate rises slowly, and beyond the promised loss only while nothing else is amiss.
+    fn follow_loss(&mut self, lost: f64, given: &Circumstances) {
+        let (is_rise, is_promised) = (lost > self.path_loss(), self.path_loss() < PROMISED_LOSS);
+        let weight = match self.grant {
+            None if given.are_sets_short || self.is_queued => 0.0,
+            None if is_rise && !is_promised => 0.005,
+            None => 0.05,
+            Some(_) if !is_rise => 0.02,
+            Some(_) if is_promised => 0.01,
+            Some(_) => 0.0,
+        };
+        self.seen_loss = Some(self.path_loss() + weight * (lost - self.path_loss()));
+    }
+}
+
+fn loses_over(reading: &Reading, loss: f64) -> bool {
+    reading.share + reading.doubt + LOSS_MARGIN < 1.0 - loss
+}
+
+/// Whether more is lost than the paths' own `loss`, behind a queue.
+fn overflows(reading: &Reading, loss: f64) -> bool {
+    reading.wavering > LATER_QUEUE && loses_over(reading, loss)
+}

@@ -1,0 +1,220 @@
+//! What one direction of this node's traffic has lost, and how long it has queued.
+//!
+//! A *flow* is the datagrams from one peer, or to one. A limit of this node, or of most members, shows in most flows.
+//! So every figure is a median over the flows, taken once by their datagrams and once by their peers' voice, and the
+//! better of the two counts. Liars would need half of both.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+
+use super::{LONGEST_WINDOW, PERIOD};
+use crate::cluster::epoch::{ValidatorIndex, weighted_quantile};
+use crate::time::{Time, ms};
+
+/// Each period keeps this part of the counts before it, so they cover about 250 ms.
+pub(super) const MEMORY: f64 = 0.6;
+/// A delay is measured against the flow's least in one to two spans of this length, which allows for drifting clocks.
+const FLOOR_SPAN: Duration = ms(10_000);
+/// What a flow has lost in a longer silence than this shows an outage, and not a limit.
+const LONGEST_SILENCE: Duration = ms(500);
+/// So many seconds of any rise in the delay count as a queue, and this many times a rise that has gone on.
+pub(super) const ANY_RISE: f64 = 0.012;
+pub(super) const ANY_RISE_UNDER_A_GRANT: f64 = 0.03;
+const STEADY_RISE: f64 = 3.0;
+/// A grant has been well below the limit for a second at least once in so many periods.
+const NOISE_PERIODS: usize = 60;
+/// A queue is forgotten by so many seconds in each period, so that a rise which was a route's does not stand.
+const LEAK: f64 = 0.002;
+
+/// What has become of the datagrams of one flow so far.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Sample {
+    /// How many were sent, as their numbers show, and how many the receiver has handled. Both wrap.
+    pub sent: u32,
+    pub handled: u32,
+    /// The receiver's clock less the sender's when the promptest of the latest came, in wrapping microseconds.
+    pub lag: u32,
+    /// It changes when the peer restarts, with its numbers and its clock.
+    pub process: u32,
+}
+
+struct Flow {
+    latest: Sample,
+    heard_at: Time,
+    /// What has lately been sent and handled. Older datagrams count for less.
+    sent: f64,
+    handled: f64,
+    /// The part of each that is from before this period.
+    earlier: (f64, f64),
+    /// The first lag. The others are kept as differences from it.
+    origin: u32,
+    /// The least lag of this period, and those of this span and the last.
+    least: Option<i32>,
+    floors: [Option<i32>; 2],
+}
+
+/// How one direction stands at the end of a period.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Reading {
+    /// The share of the datagrams that were handled, and how far chance or a third that lies could have lowered it.
+    pub share: f64,
+    pub doubt: f64,
+    /// The same share of this period alone.
+    pub latest_share: f64,
+    /// The seconds for which datagrams queue, and by how many that grows in a second.
+    pub queue: f64,
+    pub growth: f64,
+    /// The seconds by which they are later than they have lately been, whatever the cause.
+    pub delay: f64,
+    /// By how many that has lately both risen and fallen. A queue's does, and a route's does not.
+    pub wavering: f64,
+    /// The least that this has been of late, which is owed to the machines and not to the traffic.
+    pub noise: f64,
+}
+
+#[derive(Default)]
+pub(super) struct Flows {
+    /// At most one for each member. One that has been silent for a whole span is dropped.
+    flows: FxHashMap<ValidatorIndex, Flow>,
+    span_ends: Time,
+    /// The delays of the latest periods, the newest first.
+    delays: VecDeque<f64>,
+    waverings: VecDeque<f64>,
+    queue: f64,
+}
+
+impl Flows {
+    pub(super) fn note(&mut self, now: Time, peer: ValidatorIndex, sample: Sample) {
+        let new = || Flow {
+            latest: sample,
+            heard_at: now,
+            sent: 0.0,
+            handled: 0.0,
+            earlier: (0.0, 0.0),
+            origin: sample.lag,
+            least: None,
+            floors: [None; 2],
+        };
+        let flow = self.flows.entry(peer).or_insert_with(new);
+        let before = std::mem::replace(&mut flow.latest, sample);
+        let [sent, handled] =
+            [sample.sent.wrapping_sub(before.sent), sample.handled.wrapping_sub(before.handled)]
+                .map(u32::cast_signed);
+        if sample.process != before.process || sent < 0 || handled < 0 {
+            *flow = new();
+        } else if handled == 0 {
+            return;
+        } else if now < std::mem::replace(&mut flow.heard_at, now) + LONGEST_SILENCE {
+            flow.sent += f64::from(sent);
+            flow.handled += f64::from(handled);
+        }
+        let lag = sample.lag.wrapping_sub(flow.origin).cast_signed();
+        flow.least = Some(flow.least.map_or(lag, |it| it.min(lag)));
+    }
+
+    pub(super) fn queue(&self) -> f64 {
+        self.queue
+    }
+
+    pub(super) fn forget(&mut self, peer: ValidatorIndex) {
+        self.flows.remove(&peer);
+    }
+
+    /// Ends a period. A queue counts only if it has stood for `window` periods, and `any` rise counts by so many
+    /// seconds. Returns `None` if nothing was heard.
+    pub(super) fn read(
+        &mut self,
+        now: Time,
+        (window, any): (usize, f64),
+        voice: impl Fn(ValidatorIndex) -> f64,
+    ) -> Option<Reading> {
+        let mut heard = Vec::new();
+        for (&peer, flow) in &mut self.flows {
+            if let Some(least) = flow.least.take() {
+                flow.floors[0] = Some(flow.floors[0].map_or(least, |it| it.min(least)));
+                let floor = flow.floors.into_iter().flatten().fold(least, i32::min);
+                let sent = flow.sent.max(flow.handled).max(1.0);
+                heard.push(Heard {
+                    lost: 1.0 - flow.handled / sent,
+                    doubt: doubt(sent),
+                    newly_lost: (1.0
+                        - (flow.handled - flow.earlier.1) / (sent - flow.earlier.0).max(1.0))
+                    .max(0.0),
+                    delay: f64::from(least.abs_diff(floor)) / 1e6,
+                    weights: [flow.handled, voice(peer)],
+                });
+            }
+            (flow.sent, flow.handled) = (flow.sent * MEMORY, flow.handled * MEMORY);
+            flow.earlier = (flow.sent, flow.handled);
+        }
+        if now >= self.span_ends {
+            self.span_ends = now + FLOOR_SPAN;
+            self.flows.retain(|_, flow| {
+                flow.floors = [None, flow.floors[0]];
+                flow.floors[1].is_some()
+            });
+        }
+        let delay = median(&heard, |it| it.delay)?;
+        let growth = self.follow_delay(delay, (window, any));
+        let steps = || self.delays.iter().zip(self.delays.iter().skip(1)).take(2 * LONGEST_WINDOW);
+        let most = |sign: f64| steps().map(|it| sign * (it.0 - it.1)).fold(0.0, f64::max);
+        let wavering = most(1.0).min(most(-1.0));
+        self.waverings.push_front(wavering);
+        self.waverings.truncate(NOISE_PERIODS);
+        let noise = self.waverings.iter().copied().fold(wavering, f64::min);
+        let (lost, doubt) = (median(&heard, |it| it.lost)?, median(&heard, |it| it.doubt)?);
+        let latest_share = 1.0 - median(&heard, |it| it.newly_lost)?;
+        Some(Reading {
+            share: 1.0 - lost,
+            doubt,
+            latest_share,
+            queue: self.queue,
+            growth,
+            delay,
+            wavering,
+            noise,
+        })
+    }
+
+    /// Takes the `delay` of a period, and returns how fast the queue grows.
+    ///
+    /// A longer route or a stall raises the delay in one step, and a burst raises it for less than a slot. A queue that
+    /// is fed too fast raises it again and again. So only what has risen in three windows running counts in full.
+    fn follow_delay(&mut self, delay: f64, (window, any): (usize, f64)) -> f64 {
+        self.delays.push_front(delay);
+        self.delays.truncate(4 * LONGEST_WINDOW);
+        let standing = |ago: usize| {
+            self.delays.iter().skip(ago).take(window).copied().reduce(f64::min).unwrap_or(delay)
+        };
+        let rises = [0, 1, 2].map(|nth| standing(nth * window) - standing((nth + 1) * window));
+        let steady = rises.into_iter().fold(f64::MAX, f64::min).max(0.0);
+        let rise = (standing(0) - standing(1)).clamp(-any, any + STEADY_RISE * steady);
+        self.queue = (self.queue + rise - LEAK).clamp(0.0, standing(0));
+        rises.iter().sum::<f64>() / (3 * window) as f64 / PERIOD.as_secs_f64()
+    }
+}
+
+struct Heard {
+    lost: f64,
+    newly_lost: f64,
+    doubt: f64,
+    delay: f64,
+    weights: [f64; 2],
+}
+
+/// A third of the flows can move the median to the honest ones' quartile, which is two thirds of a deviation away.
+fn doubt(sent: f64) -> f64 {
+    0.67 * (0.85 * 0.15 / sent).sqrt()
+}
+
+/// The lower of the two medians of a figure that is never negative.
+fn median(heard: &[Heard], figure: fn(&Heard) -> f64) -> Option<f64> {
+    let by = |weight: usize| {
+        let weighed =
+            heard.iter().map(|it| (figure(it).to_bits(), (it.weights[weight] * 1e6) as u64));
+        weighted_quantile(weighed.filter(|it| it.1 > 0), 2)
+    };
+    by(0).min(by(1)).map(f64::from_bits)
+}

@@ -1,0 +1,410 @@
+//! The control law: a node measures what it really handles, and publishes one *grant* (O3).
+//!
+//! Every datagram has a number and a time. Those that come show what this node loses and queues on the way in, and its
+//! peers' receipts show the same of the way out. A link, a limit on packets, a policer and a processor all look alike
+//! there. Each period is *clear*, *strained* or *full*:
+//!
+//! ```text
+//!              full                     full: cut
+//! no grant ──────────► a grant ◄──────┐ strained: hold
+//!     ▲                 │   └─────────┘ clear: grow
+//!     └─────────────────┘
+//!   not full for 20 s, grown to the declared link, or no better off for the cuts
+//! ```
+//!
+//! The law reads no clock but monotonic time, and knows nothing of leaders, lanes or routes.
+
+mod control;
+mod flows;
+mod grant;
+mod signs;
+#[cfg(test)]
+mod tests;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+
+use self::control::{Control, LATER_QUEUE, LOSS_MARGIN, Period, State};
+use self::flows::{Flows, MEMORY, Sample};
+use crate::cluster::epoch::ValidatorIndex;
+use crate::envelope::{Counts, Lines};
+use crate::io::env::Env;
+use crate::policy::{LEAST_SHARE_OF_DECLARED, PULSE, STANDING_QUEUE, USABLE_SHARE};
+use crate::rate_limiter::Rate;
+use crate::time::{Time, ms};
+use crate::wire::packet::IP_UDP_BYTES;
+use crate::wire::receipt::{Bottleneck, Receipt};
+
+/// The law decides on each pulse.
+const PERIOD: Duration = PULSE;
+/// A period lasts until it has had this much traffic, so an idle node is not woken.
+const LEAST_BYTES_IN_A_PERIOD: u64 = 16 << 10;
+/// A queue shows up to this many periods after the traffic that caused it, and a burst lasts no longer.
+const LONGEST_WINDOW: usize = 5;
+/// A grant counts as a measurement for this long after a cut, and a member's for this long after it was heard.
+pub const FRESH_FOR: Duration = ms(3000);
+/// A member's grant counts toward the median for this long.
+pub const HEARD_WITHIN: Duration = ms(500);
+/// A member cannot take the stream if it grants under this much of what this node receives, and of this node's grant.
+const TOO_SLOW: (f64, f64) = (0.7, 0.5);
+/// A new process that has had so many bytes of waves doubles the rate of its repair in this time. It then finds its limit
+/// before it has far passed it.
+const SLOW_START: (u64, Duration) = (128 << 10, ms(400));
+/// Dropped packets are remembered for this long.
+const OVERFLOW_LIFETIME: Duration = ms(1000);
+
+/// The bytes that the node has handled since it started.
+#[derive(Clone, Copy, Default)]
+pub struct Traffic {
+    pub(crate) sent: u64,
+    pub received: u64,
+    /// The part of `received` that answered requests for repair.
+    pub repaired: u64,
+}
+
+/// What the law is told at the end of a period.
+pub struct Circumstances {
+    /// Whether the sets that have had the time to arrive are still short.
+    pub are_sets_short: bool,
+    /// Whether the lanes want all that is granted.
+    pub is_all_wanted: bool,
+    /// Whether members with most of the stake have grants.
+    pub is_network_full: bool,
+    /// The share of the probes that a hop loses, if that is known.
+    pub probes_loss: Option<f64>,
+    pub slot_len: Duration,
+    /// The link that this node declares, or that most members do if that is less.
+    pub declared: Rate,
+}
+
+/// The traffic of the latest periods, in which older ones count for less.
+#[derive(Default)]
+struct Recent {
+    /// When the latest period ended, and the traffic until then.
+    counted: (Time, Traffic),
+    seconds: f64,
+    /// Sent, received and repaired.
+    bytes: [f64; 3],
+    /// The rates sent and received as of each of the latest periods.
+    rates: VecDeque<(Rate, Rate)>,
+    /// The rate received in the latest period alone.
+    just_received: Rate,
+}
+
+impl Recent {
+    fn end_period(&mut self, now: Time, after: Traffic) {
+        let (since, before) = std::mem::replace(&mut self.counted, (now, after));
+        let bytes = [
+            after.sent - before.sent,
+            after.received - before.received,
+            after.repaired - before.repaired,
+        ];
+        self.just_received = Rate::of(bytes[1], (now - since).max(PERIOD));
+        self.seconds = self.seconds * MEMORY + (now - since).as_secs_f64();
+        self.bytes.iter_mut().zip(bytes).for_each(|(sum, new)| *sum = *sum * MEMORY + new as f64);
+        let [sent, received, _] = self.now();
+        self.rates.push_front((sent, received));
+        self.rates.truncate(LONGEST_WINDOW);
+    }
+
+    /// The rates sent, received and repaired.
+    fn now(&self) -> [Rate; 3] {
+        self.bytes.map(|it| Rate((8.0 * it / self.seconds.max(1e-3)) as u64))
+    }
+
+    fn most(&self) -> (Rate, Rate) {
+        self.rates.iter().fold((Rate(0), Rate(0)), |most, it| (most.0.max(it.0), most.1.max(it.1)))
+    }
+}
+
+#[derive(Default)]
+pub struct Law {
+    pub traffic: Traffic,
+    started: Time,
+    recent: Recent,
+    inward: Flows,
+    outward: Flows,
+    control: Control,
+    /// Each member's latest grant, and when it came.
+    heard: FxHashMap<ValidatorIndex, (Option<Rate>, Time)>,
+    /// Whether most of those that have lately been heard have one.
+    are_peers_full: bool,
+    overflowing_until: Time,
+    disk_slow_until: Time,
+    /// Whether the latest reading of any shard's socket has left a queue in it.
+    is_behind: bool,
+}
+
+/// Measuring.
+impl Law {
+    pub(crate) fn new(started: Time) -> Self {
+        let recent = Recent { counted: (started, Traffic::default()), ..Recent::default() };
+        Self { started, recent, ..Self::default() }
+    }
+
+    #[inline]
+    pub fn note_received(&mut self, datagram_len: usize, is_repair: bool) {
+        let bytes = (datagram_len + IP_UDP_BYTES) as u64;
+        self.traffic.received += bytes;
+        self.traffic.repaired += if is_repair { bytes } else { 0 };
+    }
+
+    /// Notes a `receipt` of `peer` that came `at` that time, in a datagram with this `time`.
+    pub(crate) fn note_receipt(
+        &mut self,
+        at: Time,
+        peer: ValidatorIndex,
+        (receipt, time): (&Receipt, u32),
+        counts: &Counts,
+    ) {
+        let lag = time.wrapping_sub(receipt.held).wrapping_sub(receipt.echo);
+        let (sent, handled, process) = (receipt.numbers, receipt.handled, counts.restarts);
+        self.outward.note(at, peer, Sample { sent, handled, lag, process });
+        let grant = Some(receipt.grant).filter(|&it| it != Receipt::UNLIMITED);
+        self.heard.insert(peer, (grant.map(|it| Rate(u64::from(it) * 8000)), at));
+    }
+
+    /// Forgets a peer's process, with its numbers and its clock.
+    pub fn forget_peer(&mut self, peer: ValidatorIndex) {
+        self.inward.forget(peer);
+        self.outward.forget(peer);
+        self.heard.remove(&peer);
+    }
+
+    /// Notes for how long the packets may have waited that the driver has just left in the socket.
+    pub(crate) fn note_backlog(&mut self, backlog: Duration) {
+        self.is_behind = backlog > STANDING_QUEUE;
+    }
+
+    /// Notes that the node's own buffers have dropped packets. The numbers show that too, but not where.
+    pub(crate) fn note_overflow(&mut self, now: Time) {
+        self.overflowing_until = now + OVERFLOW_LIFETIME;
+    }
+
+    /// Notes that a set has been dropped because the disk is behind. The node still relays, so its grant stays.
+    pub fn note_slow_disk(&mut self, now: Time) {
+        self.disk_slow_until = now + FRESH_FOR;
+    }
+}
+
+/// Deciding.
+impl Law {
+    pub fn wake_at(&self, env: &Env) -> Time {
+        let (total, (since, before)) = (|it: Traffic| it.sent + it.received, self.recent.counted);
+        let is_busy = total(self.traffic) >= total(before) + LEAST_BYTES_IN_A_PERIOD;
+        if is_busy || self.control.grant.is_some() {
+            env.next_pulse(since + PERIOD / 2)
+        } else {
+            Time::NEVER
+        }
+    }
+
+    /// Ends a period. `voice` gives the weight of each peer.
+    pub fn tick(
+        &mut self,
+        now: Time,
+        lines: &Lines,
+        given: &Circumstances,
+        voice: impl Fn(ValidatorIndex) -> f64,
+    ) {
+        lines.take_counts(|peer, counts| {
+            let (sent, handled, process) =
+                (counts.numbers as u32, counts.handled as u32, counts.restarts);
+            if let Some(lag) = counts.least_lag {
+                self.inward.note(now, peer, Sample { sent, handled, lag, process });
+            }
+        });
+        let heard = self.heard.iter().filter(|(_, it)| now < it.1 + HEARD_WITHIN);
+        // Whole numbers add up alike in any order.
+        let lead: i64 = heard
+            .map(|(&peer, it)| (voice(peer) * if it.0.is_some() { 1e9 } else { -1e9 }) as i64)
+            .sum();
+        self.are_peers_full = lead > 0 || (lead == 0 && self.are_peers_full);
+        self.end_period(now, given, voice);
+    }
+
+    fn end_period(
+        &mut self,
+        now: Time,
+        given: &Circumstances,
+        voice: impl Fn(ValidatorIndex) -> f64,
+    ) {
+        self.recent.end_period(now, self.traffic);
+        // Blocks come in bursts until a grant spreads them, so until then only what outlasts a slot counts.
+        let slot =
+            (given.slot_len.div_duration_f64(PERIOD).ceil() as usize).clamp(1, LONGEST_WINDOW);
+        let (window, any_rise) = match self.control.is_wary {
+            true => (1, flows::ANY_RISE_UNDER_A_GRANT),
+            false => (slot, flows::ANY_RISE),
+        };
+        let [inward, outward] = [&mut self.inward, &mut self.outward]
+            .map(|it| it.read(now, (window, any_rise), &voice));
+        let ((most_sent, most_received), [_, received, _]) =
+            (self.recent.most(), self.recent.now());
+        let sent_earlier = self.recent.rates.back().map_or(Rate(0), |it| it.0);
+        self.control.step(
+            now,
+            &Period {
+                inward,
+                outward,
+                most_sent,
+                most_received,
+                received,
+                just_received: self.recent.just_received,
+                sent_earlier,
+                window,
+            },
+            given,
+        );
+    }
+}
+
+/// What follows from it.
+impl Law {
+    /// What this node can take each way; `None` if it has not lately been full.
+    pub fn grant(&self) -> Option<Rate> {
+        self.control.grant.map(|it| it.rate())
+    }
+
+    /// The same, if most of the members that it hears are full too. Those that it does not hear are then taken to be like it.
+    pub fn shared_grant(&self) -> Option<Rate> {
+        self.grant().filter(|_| self.are_peers_full)
+    }
+
+    /// The same, as far as it limits what the node asks for. A loss that no other node has, and that comes with no delay, may
+    /// well be its path's. Only more shreds help against that.
+    pub fn limit_on_asking(&self) -> Option<Rate> {
+        self.grant().filter(|_| self.are_peers_full || self.control.was_delayed)
+    }
+
+    /// Whether what this node lacks is held up by a limit, so that asking sooner would only add to that.
+    pub fn is_hushed(&self) -> bool {
+        self.limit_on_asking().is_some() || self.inward.queue() > LATER_QUEUE
+    }
+
+    /// Puts this node's grant in a `receipt`.
+    pub(crate) fn fill_in(&self, now: Time, receipt: Receipt) -> Receipt {
+        let grant = self.grant().and_then(|it| (it.0 / 8000).try_into().ok());
+        Receipt {
+            grant: grant.unwrap_or(Receipt::UNLIMITED),
+            cause: self.bottleneck(now),
+            ..receipt
+        }
+    }
+
+    /// The grant of `peer`, if it has been heard `within` that time.
+    pub fn grant_of(
+        &self,
+        peer: ValidatorIndex,
+        now: Time,
+        within: Duration,
+    ) -> Option<Option<Rate>> {
+        self.heard.get(&peer).filter(|it| now < it.1 + within).map(|it| it.0)
+    }
+
+    /// The members that cannot take the stream, and so should have no duty.
+    pub fn too_slow(&self, now: Time) -> impl Iterator<Item = ValidatorIndex> {
+        let taken = self.recent.now()[1].times(TOO_SLOW.0);
+        let least = self.grant().map_or(taken, |own| taken.min(own.times(TOO_SLOW.1)));
+        let is_slow = move |&(grant, at): &(Option<Rate>, Time)| {
+            now < at + FRESH_FOR && grant.is_some_and(|it| it < least)
+        };
+        self.heard.iter().filter(move |it| is_slow(it.1)).map(|it| *it.0)
+    }
+
+    /// Whether the node has been full so lately that its grant is near the truth.
+    pub fn is_fresh(&self, now: Time) -> bool {
+        self.control.grant.is_some_and(|it| now < it.cut_at + FRESH_FOR)
+    }
+
+    /// Whether what this node has lately missed was lost to a limit, so that sending it more would not help.
+    pub fn is_congested(&self, now: Time) -> bool {
+        self.is_fresh(now) || self.control.signs.is_overflowing(now)
+    }
+
+    /// Whether bursts have lately queued or overflowed, even if the stream as a whole fits.
+    pub fn fears_bursts(&self, now: Time) -> bool {
+        self.control.signs.fears_bursts(now)
+    }
+
+    /// Whether the limit on which its grant rests has been seen to go.
+    pub fn has_mended(&self) -> bool {
+        self.control.grant.is_some_and(|it| it.has_mended())
+    }
+
+    /// Whether the latest period showed no strain.
+    pub fn is_clear(&self) -> bool {
+        self.control.state == State::Clear
+    }
+
+    /// Whether the node is at its limit now, and so must draw no more traffic.
+    pub fn is_at_limit(&self) -> bool {
+        self.control.grant.is_some()
+            && (self.control.state == State::Full || self.control.is_queued)
+    }
+
+    /// Whether that limit is its processor.
+    pub(crate) fn is_starved(&self) -> bool {
+        self.is_at_limit() && self.is_behind
+    }
+
+    /// The loss for which first waves are sized, where this much has been `measured`. A full link loses more if it is
+    /// sent more.
+    pub(crate) fn loss_to_cover(&self, measured: f64) -> f64 {
+        self.control
+            .grant
+            .map_or(measured, |_| measured.min(self.control.path_loss() + LOSS_MARGIN))
+    }
+
+    pub fn has_overflowed(&self, now: Time) -> bool {
+        now < self.overflowing_until
+    }
+
+    /// Whether the node has been sent more than it handles for longer than leaders take to follow a grant (O1).
+    pub fn is_overloaded(&self, now: Time) -> bool {
+        self.control.signs.is_overloaded(now)
+    }
+
+    /// Which of this node's parts cannot keep up, if any.
+    pub fn bottleneck(&self, now: Time) -> Option<Bottleneck> {
+        if now < self.disk_slow_until {
+            Some(Bottleneck::Disk)
+        } else if !self.is_at_limit() && !self.is_overloaded(now) {
+            None
+        } else if self.is_behind || self.has_overflowed(now) {
+            Some(Bottleneck::Processor)
+        } else {
+            Some(Bottleneck::Link)
+        }
+    }
+
+    /// The rate of repair, where the declared link would allow `most`: what the waves leave of the grant.
+    pub fn for_repair(&self, most: Rate) -> Rate {
+        let [sent, received, repaired] = self.recent.now();
+        let live = sent.max(Rate(received.0.saturating_sub(repaired.0)));
+        let left = |grant| {
+            left_beside(
+                grant,
+                if self.is_at_limit() { grant } else { live.times(1.0 / USABLE_SHARE) },
+            )
+        };
+        self.limit_on_asking().map_or(most, left).min(most)
+    }
+
+    /// The part of its declared rate at which this process asks for repair. It begins slowly if waves are reaching it.
+    pub fn slow_start(&self, now: Time) -> f64 {
+        let doublings = (now - self.started).div_duration_f64(SLOW_START.1);
+        match self.traffic.received - self.traffic.repaired > SLOW_START.0 {
+            true => (2.0 * LEAST_SHARE_OF_DECLARED * doublings.exp2()).min(1.0),
+            false => 1.0,
+        }
+    }
+}
+
+/// What a `grant` leaves beside more urgent `traffic`. It is never less than the share that first waves leave free, or a
+/// node that is behind would stay so.
+pub fn left_beside(grant: Rate, traffic: Rate) -> Rate {
+    Rate(grant.0.saturating_sub(traffic.0)).max(grant.times(1.0 - USABLE_SHARE))
+}

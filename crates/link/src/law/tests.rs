@@ -1,0 +1,233 @@
+//! The law alone, fed by a model of eight senders and one link.
+
+use super::*;
+
+const SENDERS: u32 = 8;
+const BYTES: f64 = 1000.0;
+
+/// What the senders offer, and what lies between them and the node.
+#[derive(Clone, Copy)]
+struct World {
+    offered_mbit: f64,
+    link_mbit: f64,
+    /// The seconds that the link can queue. A policer has none.
+    buffer: f64,
+    route: f64,
+    loss: f64,
+    /// So many senders skip three numbers of four, and claim an ever longer delay.
+    liars: u32,
+    are_sets_short: bool,
+    /// Whether the node sends all this, and the others tell it in receipts what has come.
+    is_outward: bool,
+    /// Whether the senders keep to the grant.
+    is_heeded: bool,
+}
+
+const CALM: World = World {
+    offered_mbit: 40.0,
+    link_mbit: 100.0,
+    buffer: 1.0,
+    route: 0.03,
+    loss: 0.0,
+    liars: 0,
+    are_sets_short: false,
+    is_outward: false,
+    is_heeded: true,
+};
+
+#[derive(Default)]
+struct Rig {
+    law: Law,
+    now: Time,
+    queue: f64,
+    /// How many times the voice of another sender a liar has, beyond that.
+    liars_voice: f64,
+    sums: [(f64, f64); SENDERS as usize],
+}
+
+impl Rig {
+    fn warmed() -> Self {
+        let mut rig = Self::default();
+        rig.run(CALM, 20);
+        rig
+    }
+
+    /// Runs for so many periods. Returns each period's grant in Mbit/s.
+    fn run(&mut self, world: World, periods: usize) -> Vec<Option<f64>> {
+        (0..periods).map(|_| self.period(world)).collect()
+    }
+
+    /// Handles nothing for so many periods. The buffer then holds what it can of that time, and the rest is lost.
+    fn stall(&mut self, world: World, periods: u32) {
+        let seconds = (PERIOD * periods).as_secs_f64();
+        let waiting = self.queue + seconds * world.offered_mbit / world.link_mbit;
+        (self.now, self.queue) = (self.now + PERIOD * periods, waiting.min(world.buffer));
+        let lost = (waiting - self.queue) * world.link_mbit * 1e6 / 8.0 / BYTES;
+        self.sums.iter_mut().for_each(|it| it.0 += lost / f64::from(SENDERS));
+    }
+
+    fn period(&mut self, world: World) -> Option<f64> {
+        let (seconds, mbit) = (PERIOD.as_secs_f64(), |it: Rate| it.0 as f64 / 1e6);
+        let offered = self
+            .law
+            .grant()
+            .filter(|_| world.is_heeded)
+            .map_or(f64::MAX, mbit)
+            .min(world.offered_mbit);
+        let queue = (self.queue + seconds * (offered / world.link_mbit - 1.0)).max(0.0);
+        let dropped = (queue - world.buffer).max(0.0) / seconds * world.link_mbit;
+        let growth = queue.min(world.buffer) - self.queue;
+        (self.now, self.queue) = (self.now + PERIOD, self.queue + growth);
+        let passed = offered - dropped - growth / seconds * world.link_mbit;
+        let datagrams = |mbit: f64| mbit * 1e6 / 8.0 * seconds / BYTES / f64::from(SENDERS);
+        let handled = datagrams(passed) * (1.0 - world.loss);
+        let bytes = |datagrams: f64| (datagrams * BYTES) as u64 * u64::from(SENDERS);
+        match world.is_outward {
+            true => self.law.traffic.sent += bytes(datagrams(offered)),
+            false => self.law.traffic.received += bytes(handled),
+        }
+        for (peer, sums) in (0..).zip(&mut self.sums) {
+            let is_liar = peer < world.liars;
+            sums.0 += datagrams(passed + dropped) * if is_liar { 4.0 } else { 1.0 };
+            sums.1 += handled;
+            let lie = if is_liar { (self.now - Time(0)).as_secs_f64() / 2.0 } else { 0.0 };
+            // The clocks differ by just under what their wrapping hides.
+            let lag = (((world.route + self.queue + lie) * 1e6) as u32).wrapping_sub(50_000);
+            let sample = Sample { sent: sums.0 as u32, handled: sums.1 as u32, lag, process: 0 };
+            let (peer, Sample { sent: numbers, handled, .. }) = (ValidatorIndex(peer), sample);
+            let grant = if is_liar { 1 } else { Receipt::UNLIMITED };
+            let receipt = Receipt { echo: 0, held: 0, numbers, handled, grant, cause: None };
+            match world.is_outward {
+                true => self.law.note_receipt(self.now, peer, (&receipt, lag), &Counts::default()),
+                false => self.law.inward.note(self.now, peer, sample),
+            }
+        }
+        let given = Circumstances {
+            are_sets_short: world.are_sets_short || dropped > 0.2 * offered,
+            is_all_wanted: offered < world.offered_mbit,
+            is_network_full: false,
+            probes_loss: None,
+            slot_len: PERIOD,
+            declared: Rate::mbit(1000),
+        };
+        self.law.end_period(self.now, &given, |peer| {
+            (1.0 + if peer.0 < world.liars { self.liars_voice } else { 0.0 }) / f64::from(SENDERS)
+        });
+        self.law.grant().map(mbit)
+    }
+}
+
+fn never_grants(world: World) -> bool {
+    Rig::warmed().run(world, 50).iter().all(Option::is_none)
+}
+
+#[test]
+fn a_longer_route_is_no_limit_even_with_the_promised_loss_and_short_sets() {
+    assert!(never_grants(World { route: 0.18, ..CALM }));
+    assert!(never_grants(World { route: 0.18, loss: 0.15, are_sets_short: true, ..CALM }));
+}
+
+#[test]
+fn heavy_loss_is_no_limit_while_the_sets_arrive() {
+    assert!(never_grants(World { loss: 0.4, ..CALM }));
+}
+
+#[test]
+fn three_senders_of_eight_cannot_make_a_node_full_and_five_can() {
+    for is_outward in [false, true] {
+        assert!(never_grants(World { liars: 3, are_sets_short: true, is_outward, ..CALM }));
+        assert!(!never_grants(World { liars: 5, are_sets_short: true, is_outward, ..CALM }));
+    }
+}
+
+// Bug 819.
+#[test]
+fn a_new_process_takes_no_limit_from_liars_that_have_most_of_the_voice_or_all_the_grants() {
+    let mut rig = Rig { liars_voice: 10.0, ..Rig::default() };
+    let world = World { liars: 3, are_sets_short: true, is_outward: true, ..CALM };
+    assert!(rig.run(world, 50).iter().all(Option::is_none));
+}
+
+// Bug 583.
+#[test]
+fn a_stall_is_no_limit_and_lowers_none() {
+    for periods in [2, 5, 9, 100] {
+        let mut rig = Rig::warmed();
+        rig.stall(CALM, periods);
+        assert!(rig.run(CALM, 30).iter().all(Option::is_none), "after {periods}");
+        assert!(!rig.law.is_overloaded(rig.now));
+
+        let world = World { offered_mbit: 300.0, ..CALM };
+        rig.run(world, 60);
+        rig.stall(World { offered_mbit: 90.0, ..CALM }, periods);
+        let grants = rig.run(world, 30);
+        assert!(grants.iter().all(|&it| it > Some(45.0)), "{grants:?} after {periods}");
+    }
+}
+
+// Bugs 430 and 652.
+#[test]
+fn a_node_that_never_catches_up_grants_what_it_reads_and_says_why() {
+    for (backlog, part) in [(ms(0), Bottleneck::Link), (ms(900), Bottleneck::Processor)] {
+        let (mut rig, world) = (Rig::warmed(), World { link_mbit: 4.0, is_heeded: false, ..CALM });
+        rig.law.note_backlog(backlog);
+        rig.run(world, 10);
+        assert!(!rig.law.is_overloaded(rig.now), "leaders have not had the time to follow");
+        let grant = rig.run(world, 30)[29];
+        assert!(grant.is_some_and(|it| (2.0..5.0).contains(&it)), "{grant:?}");
+        assert!(rig.law.is_overloaded(rig.now));
+        assert_eq!(rig.law.bottleneck(rig.now), Some(part));
+        rig.run(World { is_heeded: false, ..CALM }, 30);
+        assert_eq!((rig.law.is_overloaded(rig.now), rig.law.bottleneck(rig.now)), (false, None));
+    }
+}
+
+#[test]
+fn what_was_lost_in_an_outage_is_no_limit() {
+    for silence in [0, 4000] {
+        let mut rig = Rig::warmed();
+        rig.now = rig.now + ms(silence);
+        rig.sums.iter_mut().for_each(|it| it.0 += 2500.0);
+        assert!(rig.run(World { are_sets_short: true, ..CALM }, 20).iter().all(Option::is_none));
+    }
+}
+
+#[test]
+fn an_overload_is_cut_to_the_link_whether_that_queues_or_drops_and_either_way() {
+    let ways = [0.0, 0.1, 1.0].into_iter().flat_map(|it| [(it, false), (it, true)]);
+    for (buffer, is_outward) in ways {
+        let (mut rig, calm) = (Rig::default(), World { buffer, is_outward, ..CALM });
+        let world = World { offered_mbit: 300.0, ..calm };
+        rig.run(calm, 20);
+        assert!(rig.run(world, 10)[9].is_some(), "no grant within a second, with {buffer}");
+        rig.run(world, 30);
+        let grants = Vec::from_iter(rig.run(world, 200).into_iter().map(Option::unwrap));
+        let mean = grants.iter().sum::<f64>() / grants.len() as f64;
+        assert!((85.0..110.0).contains(&mean), "{mean} with {buffer}, outward: {is_outward}");
+        assert!(grants.iter().all(|it| (55.0..135.0).contains(it)), "{grants:?} with {buffer}");
+    }
+}
+
+#[test]
+fn a_grant_stays_in_place_for_the_next_overload_and_is_gone_after_twenty_seconds() {
+    let mut rig = Rig::warmed();
+    rig.run(World { offered_mbit: 300.0, ..CALM }, 60);
+    let grants = rig.run(CALM, 210);
+    assert!(grants[..150].iter().all(|it| it.is_some_and(|it| it < 130.0)), "{grants:?}");
+    assert_eq!(grants[209], None);
+}
+
+#[test]
+fn a_grant_triples_within_four_seconds_once_the_link_has_mended() {
+    let (mut rig, world) = (Rig::warmed(), World { offered_mbit: 300.0, ..CALM });
+    rig.run(world, 60);
+    let grants = rig.run(World { link_mbit: 1000.0, ..world }, 40);
+    assert!(grants[39].is_none_or(|it| it >= 300.0), "{grants:?}");
+}
+
+#[test]
+fn cuts_that_do_not_relieve_the_loss_are_taken_back() {
+    let world = World { offered_mbit: 90.0, loss: 0.5, are_sets_short: true, ..CALM };
+    let grants = Rig::warmed().run(world, 60);
+    assert!(grants[10].is_some() && grants[30..].iter().all(Option::is_none), "{grants:?}");
+}
