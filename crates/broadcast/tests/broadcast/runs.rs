@@ -122,3 +122,31 @@ fn a_carrier_joins_the_shreds_of_several_lanes_unless_its_link_is_slow() {
     let (fast, slow) = (run_across_lanes(10_000), run_across_lanes(100));
     assert!(fast > 1.4 && slow == 1.0, "runs of {fast} and {slow}");
 }
+
+#[test]
+fn a_fast_stream_leaves_in_whole_groups_with_both_copies_together() {
+    // The most shreds with one index that leave the leader at once.
+    let longest_row = |slot_ms: u32| {
+        let mut file = ValidatorFile { slot_ms, max_block_bytes: 32 * SET + 1, ..relayed(25_000) };
+        (file.protocol.relay_maps, file.protocol.later_waves) = (false, false);
+        let mut net = Net::new(file);
+        net.run_to_slot(0);
+        net.record();
+        net.with(0, |it, now| it.begin_block(now, Slot(0), None)).unwrap();
+        for _ in 0..16 {
+            net.with(0, |it, now| it.append_block(now, Slot(0), bytes(2 * SET, 1).into())).unwrap();
+            net.run(1);
+        }
+        net.with(0, |it, now| it.finish_block(now, Slot(0))).unwrap();
+        net.run(200);
+        let first = net
+            .recorded()
+            .into_iter()
+            .filter(|it| it.from == 0)
+            .filter_map(|it| first_wave_shred(&it.body));
+        let rows = Vec::from_iter(first.map(|it| it.index));
+        rows.chunk_by(|one, next| one == next).map(<[_]>::len).max().unwrap()
+    };
+    assert_eq!(longest_row(20), 2 * 16);
+    assert!(longest_row(400) <= 16);
+}

@@ -20,6 +20,7 @@ use kestrel_shred::{CodedSet, Shape, Slot, VerifiedShred};
 use super::announcement::Announcement;
 use super::batch::{Run, Wave};
 use super::direct::Direct;
+use super::hold;
 use super::routes::Routes;
 use crate::leader::links::Links;
 use crate::leader::notice::Notice;
@@ -220,6 +221,12 @@ impl FirstWave {
         self.wave.time_per_shred = measured.div_f64(boost).max(declared);
         self.wave.is_even = links.is_limited();
         self.direct_rate = links.fastest(env, self.slot, bytes).times(USABLE_SHARE * part);
+        self.wave.is_fast =
+            matches!(self.wave.routes, Routes::Trees(_)) && hold::is_fast(env, self.slot, bytes);
+    }
+
+    pub(super) fn is_fast(&self) -> bool {
+        self.wave.is_fast
     }
 
     /// How long a block of this many `bytes` takes to leave, at the present pace and on the link that this node declares.

@@ -5,11 +5,15 @@
 //! of the time for which the wave would stand idle before that end. Runs therefore shrink as the end nears, and the
 //! last sets leave singly. Held sets leave at most twice as fast as they came, since links that carry the stream
 //! may not carry a burst.
+//!
+//! A [fast](is_fast) stream has no idle time, and fills a tree's sets within milliseconds. It always waits for them.
 
 use std::time::Duration;
 
 use kestrel_link::io::env::Env;
+use kestrel_link::rate_limiter::Rate;
 use kestrel_link::time::{Time, ms};
+use kestrel_shred::Slot;
 
 use super::first_wave::FirstWave;
 use crate::leader::admission::Admission;
@@ -19,6 +23,18 @@ use crate::tree::pace;
 
 /// No set is held longer, even if the client stalls. At 20 MB/s, the bytes for 16 sets come within this time.
 const LONGEST_HOLD: Duration = ms(110);
+
+/// A stream of this rate or more is *fast*. A relay then needs a core or more, and spends it mostly on sends. See
+/// journal/packet-cost.md.
+const FAST: Rate = Rate::mbit(1400);
+
+/// It brings the bytes for 16 full sets within this time, which is the longest that it is held.
+const FAST_TREE: Duration = ms(12);
+
+/// Whether blocks of this many `bytes` make a fast stream.
+pub(super) fn is_fast(env: &Env, slot: Slot, bytes: usize) -> bool {
+    FAST.time_for(bytes) >= env.cluster.epoch(slot).slot_len()
+}
 
 #[derive(Default)]
 pub(in crate::leader) struct Hold {
@@ -56,7 +72,13 @@ impl Hold {
         let may_hold = settings.uses_relays(env.cluster.epoch(wave.slot).members().len())
             && !(links.is_limited() || links.fears_bursts)
             && !outlook.comes_whole;
-        if may_hold && held < longest.min(shared - sent % shared) && gap > each {
+        let may_grow = may_hold && held < longest.min(shared - sent % shared);
+        if may_grow && wave.is_fast() {
+            let until = *self.since.get_or_insert(env.now) + FAST_TREE;
+            if env.now < until {
+                return Some(until);
+            }
+        } else if may_grow && gap > each {
             let to_come = settings.coding.sets(outlook.likely_bytes).saturating_sub(given) as u32;
             let end = env.schedule().end(wave.slot).min(env.now + gap * to_come);
             let catching_up = (3 * each * held as u32).mul_f64(gap.div_duration_f64(gap - each));
