@@ -177,7 +177,7 @@ impl<'a> Bench<'a> {
         self.trial(&self.stage(self.scene(stake))?, self.options.slots, Kind::Plain)
     }
 
-    /// The same while a client reads each block at once. The first lost block ends the trial.
+    /// The same while a client reads each block at once. The first fault ends the trial.
     pub fn sustaining(&self, stake: Stake) -> io::Result<Trial> {
         self.trial(&self.stage(self.scene(stake))?, self.options.slots, Kind::Rate)
     }

@@ -43,7 +43,7 @@ pub(super) enum Kind {
     Plain,
     /// Peers ask the node for repair.
     Serving,
-    /// The client reads each block as soon as it is complete. The first lost block ends the trial.
+    /// The client reads each block as soon as it is complete. The first block that is lost or not fully relayed ends the trial.
     Rate,
 }
 
@@ -249,12 +249,9 @@ impl Bench<'_> {
                     if !is_far_behind {
                         node.free_old_blocks()?;
                     }
-                    while let Some(account) = accounts.close_next(now()) {
-                        stop.fetch_or(
-                            kind == Kind::Rate && account.completed_at.get().is_none(),
-                            Relaxed,
-                        );
-                    }
+                    while accounts.close_next(now()).is_some() {}
+                    let has_failed = accounts.tally().before_first_fault.is_some();
+                    stop.fetch_or(has_failed && kind == Kind::Rate, Relaxed);
                 }
                 io::Result::Ok((before, warm))
             };
