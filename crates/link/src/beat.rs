@@ -45,7 +45,7 @@ const LONGEST_SAVING: Duration = ms(12);
 const SHORT_FOR: Duration = ms(10_000);
 
 /// A beat is too long if it has let this share of the socket fill.
-const FULLEST_SOCKET: f64 = 0.4;
+pub const FULLEST_SOCKET: f64 = 0.4;
 
 /// The beat that suits the cluster's slots and distances, at a node that gets so many blocks.
 pub fn length(env: &Env, peers: &Peers, blocks_per_second: u32) -> Duration {

@@ -195,11 +195,6 @@ impl Remote {
         (&self.end.port.env().cluster, self.end.port.env().now)
     }
 
-    /// The length of the node's [beat](kestrel_link::beat).
-    pub fn beat(&self) -> Duration {
-        self.end.env.beat
-    }
-
     /// When it next has shreds to send. Only this should end a rest.
     pub fn send_at(&self) -> Time {
         self.shard.send_at()

@@ -63,6 +63,7 @@ impl Rests {
         datagrams: usize,
     ) {
         let (now, beat) = (core.now, self.follow_load(core, datagrams));
+        core.host.shards.set_beat(self.beat(core));
         // The port that the node has left cannot wake the thread.
         let must_poll = core.host.listener.former().is_some();
         let rest = if must_poll { beat.max(TIMER_GRAIN / 4) } else { self.beat.spend(now, beat) };

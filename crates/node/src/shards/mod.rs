@@ -65,13 +65,15 @@ struct Board {
     unread_since: AtomicU64,
     /// The processor time that it has used since the packet thread last looked.
     work_ns: AtomicU64,
+    /// The packet thread's beat, which is short while votes come.
+    beat_ns: AtomicU64,
 }
 
 impl Board {
     fn new() -> io::Result<Self> {
-        let (handed_datagrams, packets, bytes, work_ns) = Default::default();
+        let (handed_datagrams, packets, bytes, work_ns, beat_ns) = Default::default();
         let (waker, unread_since) = (Waker::new()?.into(), Time::NEVER.0.into());
-        Ok(Self { waker, handed_datagrams, packets, bytes, unread_since, work_ns })
+        Ok(Self { waker, handed_datagrams, packets, bytes, unread_since, work_ns, beat_ns })
     }
 }
 
@@ -334,6 +336,10 @@ impl Shards {
             .iter()
             .map(|it| Time(it.unread_since.load(Relaxed)))
             .fold(Time::NEVER, Time::min)
+    }
+
+    pub(crate) fn set_beat(&self, beat: Duration) {
+        self.boards.iter().for_each(|it| it.beat_ns.store(beat.as_nanos() as u64, Relaxed));
     }
 
     /// The datagrams that the shards' threads have given them, and their length.

@@ -104,8 +104,11 @@ impl ShardThread {
                 false => self.read(began, inbox.get_or_insert_default()),
             };
             self.note_backlog(began, found.has_left_some);
-            let may_send =
-                found.share < FULLEST_WHILE_SENDING || began >= sent_at + LONGEST_SILENCE;
+            self.beat.note_socket(began, found.share * beat::FULLEST_SOCKET / FULLEST_AT_REST);
+            // A long beat joins the shreds of many blocks in one send, so all that it has gathered is read first.
+            let is_gathering = found.has_left_some && beat::is_long(self.beat_length(began));
+            let may_send = (found.share < FULLEST_WHILE_SENDING && !is_gathering)
+                || began >= sent_at + LONGEST_SILENCE;
             if may_send {
                 sent_at = self.setting.clock.now();
                 self.shard.iter_mut().for_each(|it| it.send(sent_at));
@@ -282,6 +285,11 @@ impl ShardThread {
         }
     }
 
+    /// That of the packet thread, unless this thread's socket needs a short one.
+    fn beat_length(&self, now: Time) -> Duration {
+        self.beat.length(now, Duration::from_nanos(self.board().beat_ns.load(Relaxed)))
+    }
+
     /// Rests until the next beat, and then sleeps until there is anything to do. Orders and timers end a rest too.
     fn sleep(&mut self, began: Time) {
         let mut due_at = self.links.hook.as_ref().map_or(Time::NEVER, |it| it.next_deadline());
@@ -289,8 +297,7 @@ impl ShardThread {
             due_at = due_at.min(began + LOOK_PERIOD);
         }
         if let Some(shard) = &self.shard {
-            let beats = &self.setting.beats;
-            let length = shard.beat().min(beat::SHORT).min(*beats.end()).max(*beats.start());
+            let length = self.beat_length(began).max(*self.setting.beats.start());
             let rested_at = began + self.beat.spend(began, length);
             due_at = due_at.min(shard.wake_at());
             self.wait(WakeFor::UrgentMail, rested_at.min(shard.send_at()));
