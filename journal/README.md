@@ -35,6 +35,7 @@ The [glossary](../docs/glossary.md) explains the terms. Older pages say *view* f
 | [wire-7](wire-7.md) | Why is the envelope as it is, and what does it cost and gain? |
 | [breaking-wire-7](breaking-wire-7.md) | What broke, and what held, when the new wire, the beat, shared commits and shards were tried on real processes? |
 | [beat](beat.md) | What does a small block cost, and how does the beat choose its length? |
+| [crowded-cores](crowded-cores.md) | Why did clusters of small blocks collapse, and how does the beat find time on a full machine? |
 | [commits](commits.md) | Where does the store's time for a block go? |
 | [control-traffic](control-traffic.md) | How few packets can a node spend on anything but shreds? |
 | [path-sizes](path-sizes.md) | How does a node find the size of each path? |

@@ -1,6 +1,6 @@
 # A busy node works on a beat
 
-**A block of 2 kB costs 0.61 to 0.65 of what it did, and the aim was a third.** This page has the rule, what each step gained alone, and where the rest goes.
+**A block of 2 kB costs 0.61 to 0.65 of what it did, and the aim was a third.** This page has the rule, what each step gained alone, and where the rest goes. [A later page](crowded-cores.md) takes it to a half.
 
 ## The problem
 
