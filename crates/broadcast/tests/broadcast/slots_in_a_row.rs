@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kestrel_protocol::{BlockStatus, Body, Event, Message, Status, ValidatorFile};
+use kestrel_protocol::{BlockStatus, Body, Counter, Event, Message, Status, ValidatorFile};
 use kestrel_shred::{BlockRef, Place, Slot};
 
 use crate::net::{Net, bytes, id_of, ms, with_links};
@@ -91,6 +91,28 @@ fn many_that_acknowledge_only_part_of_each_block_do_not_put_the_leader_ever_furt
     let overrun = overrun(&net, &blocks);
     assert!(overrun < ms(600), "the leader fell {overrun:?} behind");
     assert!(blocks.iter().all(|&block| wait(&net, block, 1..20) <= ms(1000)));
+}
+
+// Bug 746.
+#[test]
+fn second_copies_take_no_time_on_a_link_that_has_room_for_them_beside_the_pace() {
+    for stripes in [false, true] {
+        let [once, twice] = [false, true].map(|second_copy| {
+            let mut file = with_links(20, 1000);
+            file.validators[0].link_mbit = 2500;
+            (file.protocol.second_copy, file.protocol.shreds_per_set) = (second_copy, 200);
+            file.protocol.stripes = Some(stripes);
+            let mut net = Net::new(file);
+            net.loss = 0.15;
+            net.run_to_slot(4);
+            let block = net.publish(4, None, &bytes(4_000_000, 1));
+            net.run(500);
+            let sent = net.nodes[0].when(|event| *event == Event::Sent(block)).unwrap();
+            (sent - net.cluster.clock().start(Slot(4)), net.nodes[0].count(Counter::SentPackets))
+        });
+        assert!(twice.1 > once.1 + 5000, "there were no second copies: {once:?}, {twice:?}");
+        assert!(twice.0 < once.0.mul_f64(1.1), "stripes {stripes}: {once:?}, {twice:?}");
+    }
 }
 
 #[test]
