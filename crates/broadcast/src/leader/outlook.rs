@@ -14,6 +14,8 @@ pub(super) struct Outlook {
     pub most_bytes: usize,
     /// Whether the client hands over the whole block at once, and not over the length of its slot.
     pub comes_whole: bool,
+    /// This node's share of the other lanes' bytes in that slot, which it sends to every member if they are relayed.
+    pub duty_bytes: usize,
 }
 
 impl Outlook {
@@ -22,7 +24,7 @@ impl Outlook {
 
     /// The outlook for a block that the client has already given.
     pub(super) fn of_given(bytes: usize) -> Self {
-        Self { likely_bytes: bytes, most_bytes: bytes, comes_whole: true }
+        Self { likely_bytes: bytes, most_bytes: bytes, comes_whole: true, duty_bytes: 0 }
     }
 }
 
@@ -45,6 +47,7 @@ impl RecentBlocks {
             likely_bytes: largest.map_or(most_bytes, |bytes| bytes.min(most_bytes)),
             most_bytes,
             comes_whole: 2 * early > self.0.len(),
+            duty_bytes: 0,
         }
     }
 }

@@ -136,7 +136,7 @@ impl Publication {
             (Feed::Open, None) => {
                 Outlook { likely_bytes: self.len.max(usual.likely_bytes), ..usual }
             }
-            _ => Outlook::of_given(self.len),
+            _ => Outlook { duty_bytes: usual.duty_bytes, ..Outlook::of_given(self.len) },
         }
     }
 

@@ -212,7 +212,7 @@ impl Pushes {
     /// Keeps a set that this node has just signed, if its wards have hardly another partner. The first wave has its
     /// time before any of it is pushed.
     pub fn keep_own(&mut self, env: &Env, circle: &Circle, set: &Arc<CodedSet>) {
-        if circle.has_few_to_push() {
+        if circle.has_few_to_push() && env.cluster.epoch(set.header().slot).members().len() > 1 {
             let sent_by = env.now + pace::time_for_a_batch(&env.cluster, set.header().slot);
             self.keep_from(env, set, sent_by + UNKNOWN_ROUND_TRIP);
         }

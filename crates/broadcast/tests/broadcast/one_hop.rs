@@ -1,7 +1,7 @@
 //! Blocks that go from their leader straight to every member.
 
 use kestrel_protocol::{Body, Counter, Event, Message, PublishError, RelayMapId, Route};
-use kestrel_shred::{BareShred, BlockRef, CodedSet, Slot};
+use kestrel_shred::{BareShred, BlockRef, CodedSet, Lanes, Slot};
 
 use crate::net::{Net, Sent, bytes, id_of, key, with_links};
 use crate::traffic::{is_status, message, shred_in, wave_shred};
@@ -90,6 +90,38 @@ fn a_hop_costs_more_for_more_sets_so_a_few_members_in_one_rack_get_large_blocks_
     for (slot, len) in [(4, 1_000_000), (8, 1_900_000)] {
         assert!(all_shreds_are_direct(&publish(&mut net, slot, len).2), "{len} bytes");
     }
+}
+
+/// Whether the last of some slots goes directly, among six members of which the first few have a lane each.
+fn is_direct_among_leaders(leaders: usize) -> bool {
+    let mut file = with_links(6, 400);
+    (file.protocol.direct, file.lanes) = (true, Lanes::new(6).unwrap());
+    (file.slots_per_leader, file.leaders) = (0, Vec::new());
+    let mut net = Net::new(file);
+    for slot in 1..5 {
+        net.run_to_slot(6 * slot);
+        net.record();
+        for place in (6 * slot..).take(leaders) {
+            net.publish(place, None, &bytes(500_000, place));
+        }
+        net.run(300);
+    }
+    let sent = net.recorded();
+    assert!(sent.iter().any(|it| wave_shred(&it.body).is_some()));
+    sent.iter().filter_map(|it| shred_in(&it.body)).all(|it| !matches!(it.0, Route::Head(_)))
+}
+
+#[test]
+fn a_block_that_a_lone_leader_has_relayed_goes_directly_where_all_lead_alike() {
+    assert_eq!([1, 6].map(is_direct_among_leaders), [false, true]);
+}
+
+#[test]
+fn a_leader_without_peers_waits_for_no_pace() {
+    let mut file = with_links(1, 0);
+    file.protocol.direct = true;
+    let (_, wait, _) = publish(&mut Net::new(file), 0, 4_000_000);
+    assert!(wait < 10, "it took {wait} ms");
 }
 
 #[test]

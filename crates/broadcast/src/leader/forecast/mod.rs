@@ -220,7 +220,7 @@ fn first_wave(
     let FirstWavePlan { map, twice_to_head, .. } = if env.cluster.settings().relay_maps {
         let Situation { block_bytes, loss, .. } = situation;
         let most_bytes = env.cluster.max_block_bytes(slot);
-        let outlook = Outlook { likely_bytes: block_bytes, most_bytes, comes_whole: false };
+        let outlook = Outlook { most_bytes, comes_whole: false, ..Outlook::of_given(block_bytes) };
         FirstWavePlan::new(
             env,
             slot,

@@ -34,8 +34,9 @@ pub(super) struct Direct {
 }
 
 impl Direct {
+    /// Queues shreds, unless there is nobody to send them to.
     pub(super) fn push(&mut self, run: Run) {
-        self.runs.push_back(run);
+        self.runs.extend((!self.recipients.is_empty()).then_some(run));
     }
 
     /// Sends what this node's link allows, and no recipient more than `rate`, for which `pace` keeps count. Returns
