@@ -38,6 +38,9 @@ const SLACK: f64 = 1.05;
 /// A long block goes at this many times its pace for this long. Links that have not mended can just queue that.
 const PROBE: (f64, Duration) = (1.5, ms(250));
 
+/// A review looks at every member several times. With this long between two for each, it takes under 1% of a core.
+const REVIEW_FOR_A_MEMBER: Duration = Duration::from_micros(20);
+
 #[derive(Clone, Copy)]
 enum Stage {
     Unasked,
@@ -100,8 +103,9 @@ impl Admission {
         if env.now < self.review_at {
             return;
         }
-        (self.links, self.review_at) =
-            (Links::new(env, out, env.now, self.slot), env.now + REVIEW_PERIOD);
+        let members = env.cluster.epoch(self.slot).members().len() as u32;
+        self.review_at = env.now + REVIEW_PERIOD.max(REVIEW_FOR_A_MEMBER * members);
+        self.links = Links::new(env, out, env.now, self.slot);
         self.links.divide(env, shares);
         self.fitting =
             Shares::fitting(env, shares.level().min(self.links.led) * shares.steadying().max(1.0));
