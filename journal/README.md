@@ -97,6 +97,7 @@ The [glossary](../docs/glossary.md) explains the terms. Older pages say *view* f
 | [signature-checks](signature-checks.md) | How are a busy leader's signatures checked in half the time? |
 | [io-threads](io-threads.md) | Which threads read and send, when do they wake, and why is there no AF_XDP? |
 | [jobs](jobs.md) | What leaves the packet thread under load, and why is it still the limit? |
+| [leading-in-shards](leading-in-shards.md) | How does a leader code and send without workers, and where do its time and that of `Publish` go? |
 | [shards](shards.md) | Where is the seam between the bytes and the decisions? |
 | [shard-threads](shard-threads.md) | How do several shards run, what do they gain, and what remains to be built? |
 | [forgetting-history](forgetting-history.md) | Can a node keep its disk level without an archive? |

@@ -1,5 +1,7 @@
 # Receiving on several threads: jobs and slabs
 
+[Shards](shard-threads.md) have since replaced the jobs and the workers.
+
 **The aim was missed.** A node was to take 200, 600 and 1,000 MB/s on 1, 4 and 8 cores, and the median node to spend 35 CPU ms on 8 MB. The last
 quiet run before this page gave 80, 200 and 250 MB/s, and 59 ms. That build also had the new coder, the I/O threads and runs. It had an
 earlier pool of workers, and lacked the changes under "After that run". The packet thread is still the limit on 8 cores.

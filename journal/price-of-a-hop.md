@@ -25,8 +25,7 @@ A batch of direct sets is now a quarter of those before it, and at least one. On
 In a timeline from `perf`, the leader codes and signs for 2 to 2.7 ms, and only then do its send threads begin. They take 1.5 to 2.5 ms, and the switch as long beside them.
 Each receiver then needs 3.4 ms of one thread, and its client 0.7 to copy the block.
 
-So the batches do not overlap yet: a driver sends at the end of its turn, and one turn codes them all. Commit `25540cfb` ([`end-the-turn.patch`](unmerged)) ends the turn after each batch.
-No quiet machine could be had to time it alone, and the runs below, which had it, show no gain. It is the next thing to try. Even then a receiver's 3.4 ms and the copy leave about 4.5.
+So the batches do not overlap yet: a driver sends at the end of its turn, and one turn codes them all. Ending the turn after each batch [gained nothing](leading-in-shards.md). A receiver's 3.4 ms and the copy leave about 4.5.
 
 ## What failed
 

@@ -1,7 +1,4 @@
 //! `Publish`, `StreamBytes` and `GetBlock` at a node with no peers.
-//!
-//! Even so the leader paces a block for an ordinary link, which gives 70 MB/s. With `--slot-ms 10` the cluster
-//! is taken to have far faster links, and `Publish` shows the node's own limit.
 
 use std::time::Instant;
 

@@ -1,0 +1,83 @@
+# A leader's work, without jobs and workers
+
+**The jobs and workers are gone, and a leader codes and sends through its shards. The three aims for speed are missed.**
+
+| | before | now | aim |
+| --- | --- | --- | --- |
+| a leader's CPU ms for 8 MB among 2,000 | about 190 to 230 | 211, under a benchmark that now plays more | 60 |
+| `Publish` at a lone node, MB/s | 280 to 300 | 400 to 510 | 1,000 |
+| `small-committee`, wire bytes | about 2.0 | 1.05 at 195 MB/s; 1.7 at 512, which overloads it | 1.2 at 512, on time |
+
+The column *now* is single runs of a release build on 32 quiet cores of an AMD EPYC, but for the 1.05. That and all other figures here are from a busy machine, and mostly from optimised debug builds. No versions were timed alternately three times.
+
+## The design
+
+| question | answer | what lost, and why |
+| --- | --- | --- |
+| Who codes a set? | With one shard the core, when the set is due. With several, any shard in turn, by `Delivery::Code`, up to 64 sets ahead. | The shard of the set's class would code a whole batch of 16 alone. |
+| And a short set? | The core. | A small block would pay two wake-ups for a few µs of work. |
+| Who copies the client's bytes? | Whoever codes them, if a full set lies in one of the client's buffers. | Coding in that buffer would let one kept set hold a whole block's memory. |
+| Who sends? | The core packs and numbers, and idle shards seal and send from [the shared outbox](shard-threads.md). | Handing rows to shards was planned. It would give each class a second thread that numbers it, and making and packing rows is under a tenth of the core's time. |
+| Does `Adopt` carry the set? | No. | Nothing in a shard needs its bytes. |
+
+With the jobs went the stage in which a set was away to be rebuilt, the parking of shreds during a signature check, and five constants that said when workers start.
+
+## What each change gave by itself
+
+| change | before | after |
+| --- | --- | --- |
+| Relay maps wait in the outbox like shreds, so shards send them. Last byte to last shred, p50 in ms | 22 | 7; it was 5 to 6 with send threads |
+| A lone leader makes no packets, waits for no pace, and keeps no sets for partners. `Publish` to memory | 290 | 470 |
+| Coding in 8 shards, to memory | 470 | 440, since the store is the limit |
+| A tick skips the slots whose first waves are over | 1.8 ms of the core for each block, at 50 blocks a second | 490 MB/s |
+| 64 sets ahead in place of 32 | | no change beyond the noise |
+| Only the part of a block above the node's duty counts against sending it directly: `all-propose` among 50, simulated on 1 Gbit/s, p50, p99 and wire bytes | 100, 260, 1.85 | 90, 255, 1.79; no change on 10 Gbit/s |
+| Second copies leave while the first wait for the pace: whole blocks among 100, simulated | 278, 393, 1.93 | 271, 394, 1.88 |
+| Grants are reviewed every 40 ms among 2,000; unanswered probes are in a hash table | about 13 and 6 ms in the profile | not timed alone |
+
+Most of the gain in `Publish` is therefore a lone node's. A leader with peers still has its pace and its packets.
+
+**Ending the turn after each batch of direct sets gained nothing,** and its patch is deleted. 1 MB among four processes took 13, 11 and 10 ms with it, and 11, 11 and 11 without. Once the send threads had gone, it took 14 and 12 against 12 and 12.
+
+## Where a leader's time goes
+
+Of 211 ms the packet thread has 116, the shards 74, the API 12 and the store 8. A block takes about 2,000 sends of shreds, 4,000 of relay maps and 4,700 to 5,800 probes. The benchmark's validators now introduce themselves, so 3,500 receipts ride on those too.
+
+| share of the packet thread | |
+| --- | --- |
+| 22% | system calls for sending, mostly probes |
+| 12% | looking which members are due a probe, and making those |
+| 12% | reading their answers |
+| 12% | the leader's tick, with 4% for rows of shreds |
+| 9% | choosing zones and heads |
+| 8% | packing |
+| 8% | sleeping and waking |
+
+Coding and hashing are 6 ms. **Probes and maps are over half of the whole,** and shreds, the API and the store alone come to about 70. So 60 needs a leader that hardly probes.
+
+Probes were left as they are, since no way was found to make them rarer at no cost, and there was no time to simulate 1,000 nodes under the four faults. These are calculations:
+
+- An exchange is about 3.6 probes, since a silent member is asked every 40 ms and most round trips are longer. One probe, and three more only if it is overdue, would be 1.9.
+  That finds a crash a round trip later, and takes a live member for dead a quarter as often. For members with little stake it would save about 25 ms.
+- Only the last exchange before a plan decides it. Timing each member's exchange for that would save a third, and far more for a leader of one slot, which watches for 2.3 s.
+- A probe that rides with the map saves its send, but comes half a period early. That cancels out.
+
+## Where `Publish` goes
+
+The trial waits for each block to be durable before it begins the next. A block of 8 MB takes 16 to 20 ms, where the aim allows 8. The shards code it in about 2, and the core signs it in about 3.
+The write thread is busy for 11 to 13 ms, in memory mostly with fresh pages. The slot's record comes before that, and the block's after it. So the store's rate bounds the call, and one call at a time cannot reach even that.
+
+## `small-committee`
+
+With lanes, relaying only trades copies between links. The old rule priced a leader's copies as if it relayed for nobody. So once a node had measured a limit it had its blocks relayed, which added work to a cluster that was short of processors.
+Now all but the largest blocks go directly whatever the link.
+
+**At 512 MB/s the cluster still collapses.** In two runs 27 and 28% of the pairs came within 1 s, leaders refused over half of their blocks, and 576,000 and 739,000 packets met full queues. Four shards from the start did not help. Two causes are likely, and neither was shown:
+
+- On 12 cores at 195 MB/s, a node took 10.7 CPU ms for each MB. At 512 that is 27 cores, besides the launcher. Shards had 29% of the machine, packet threads 19%, the API and the launcher 30%, and the store 21%.
+- Five leaders together send each member 22 Gbit/s for a quarter of the slot, and sockets had 4 MB. `Links::fastest` limits a wave to what a node reads, but never below the common link. Try a cap of 8 Gbit/s on `direct_rate` next.
+
+## Wrong guesses
+
+- I took [bug 746](bugs/746-a-striped-leader-finishes-late.md) for second copies that leave the pace idle. That fault was real, but mending it changed nothing in the run that shows the bug.
+- I expected coding to bound `Publish`. Eight shards moved the limit to the store at the same rate.
