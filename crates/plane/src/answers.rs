@@ -28,28 +28,32 @@ pub struct Received {
     pub useful: usize,
 }
 
-#[derive(Clone, Copy)]
-pub(crate) struct Expected {
-    until: Time,
-    /// Whether an id from the client leads to the set, so that it may enter whatever else the core knows (I2).
-    pub(crate) is_named: bool,
+/// What the answers for a set may do without the core.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Claim {
+    /// They are used once the core has let the set in.
+    Unnamed,
+    /// An id from the client leads to the set, so they may let it in, whatever else the core knows (I2).
+    Named,
+    /// It is also part of catching up. No peer waits to borrow its shreds, so they need not be verified one by one.
+    Bulk,
 }
 
 #[derive(Default)]
 pub(crate) struct Answers {
     /// The pace of requests bounds these.
-    expected: FxHashMap<SetId, Expected>,
+    expected: FxHashMap<SetId, (Time, Claim)>,
     /// What the core has yet to hear. It does so before any other report, and at the end of each turn.
     pub(crate) received: Vec<Received>,
 }
 
 impl Answers {
-    pub(crate) fn expect(&mut self, now: Time, set: SetId, is_named: bool) {
-        self.expected.insert(set, Expected { until: now + EXPECTED_FOR, is_named });
+    pub(crate) fn expect(&mut self, now: Time, set: SetId, claim: Claim) {
+        self.expected.insert(set, (now + EXPECTED_FOR, claim));
     }
 
-    pub(crate) fn expected(&self, now: Time, set: SetId) -> Option<Expected> {
-        self.expected.get(&set).copied().filter(|it| now < it.until)
+    pub(crate) fn expected(&self, now: Time, set: SetId) -> Option<Claim> {
+        self.expected.get(&set).filter(|it| now < it.0).map(|it| it.1)
     }
 
     /// Leaves further answers for `set` to the core, so that late ones cannot let it in again.
@@ -73,6 +77,6 @@ impl Answers {
     }
 
     pub(crate) fn sweep(&mut self, now: Time) {
-        self.expected.retain(|_, it| now < it.until);
+        self.expected.retain(|_, it| now < it.0);
     }
 }

@@ -38,7 +38,7 @@ pub mod tree;
 mod unvetted;
 mod view;
 
-pub use answers::Received;
+pub use answers::{Claim, Received};
 pub use remote::{Delivery, MOST_LATENESS, Remote, Reports};
 pub use router::Notice;
 pub use seam::{

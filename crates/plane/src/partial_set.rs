@@ -22,7 +22,7 @@ use kestrel_link::wire::packet::{KeyPrefix, Packet, UnhashedBarePacket};
 use kestrel_link::wire::relay_map::RelayMapId;
 use kestrel_link::wire::shred_bitmap::ShredBitmap;
 use kestrel_shred::{
-    BadCode, CodedSet, Payload, Place, SignedHeader, Slab, UnhashedBare, VerifiedHeader,
+    BadCode, CodedSet, Payload, Place, SignedHeader, Slab, Unhashed, UnhashedBare, VerifiedHeader,
     VerifiedShred, prefetch,
 };
 
@@ -39,7 +39,7 @@ pub(crate) enum InsertOutcome {
     Rebuilt(Arc<CodedSet>, Vec<ValidatorIndex>),
     /// The verified shreds alone are enough, and they show that the set is badly coded.
     Invalid(Box<SignedHeader>),
-    /// The set failed its check. These packets have been taken out of it, and must be vetted.
+    /// The set failed its check. Its unverified answers are dropped. These packets have been taken out of it, and must be vetted.
     Recheck(Vec<Packet>),
     /// The set failed its check although every bare shred was vetted, and has begun a search.
     Garbled,
@@ -122,11 +122,13 @@ impl Search {
 /// Holds at most one shred for each index.
 #[derive(Default)]
 pub(crate) struct PartialSet {
-    /// The indices of the shreds of both kinds.
+    /// The indices of the shreds of all three kinds.
     held: ShredBitmap,
     verified_indices: ShredBitmap,
     verified: Vec<VerifiedShred>,
     bare: Vec<HeldBare>,
+    /// The indices of the answers that are in the slab, and of which nothing else is kept.
+    rows: ShredBitmap,
     /// The payloads of unvetted shreds go here straight from the socket, and the set is rebuilt around them.
     /// A set that has failed its check has no slab.
     slab: Option<(Slab, Lease)>,
@@ -139,7 +141,7 @@ pub(crate) struct PartialSet {
 impl PartialSet {
     /// How many shreds it holds.
     fn len(&self) -> usize {
-        self.verified.len() + self.bare.len()
+        self.verified.len() + self.bare.len() + self.rows.count()
     }
 
     pub(crate) fn holding(&self) -> Holding {
@@ -163,6 +165,7 @@ impl PartialSet {
 
     fn recount(&mut self) {
         self.held = self.verified_indices;
+        self.held.add_all(&self.rows);
         self.bare.iter().for_each(|bare| _ = self.held.insert(bare.index));
     }
 
@@ -194,6 +197,7 @@ impl PartialSet {
         }
         if !self.held.insert(shred.index()) {
             self.bare.retain(|bare| bare.index != shred.index());
+            self.rows.remove(shred.index());
         }
         self.verified.push(shred);
         self.rebuild_if_enough(env, out, header)
@@ -256,6 +260,22 @@ impl PartialSet {
         let UnhashedBarePacket { sender, tag, map, .. } = *packet;
         self.bare.push(HeldBare { sender, tag, map, index, vetted_from, payload });
         self.rebuild_if_enough(env, out, header)
+    }
+
+    /// Copies an answer's payload to its row, and returns whether that was free.
+    pub(crate) fn put_row(
+        &mut self,
+        slabs: &Slabs,
+        header: &VerifiedHeader,
+        shred: &Unhashed,
+    ) -> bool {
+        let (.., index) = shred.place();
+        let is_free = !self.held.contains(index);
+        let Some(slab) = is_free.then(|| self.slab_from(slabs, header)).flatten() else {
+            return false;
+        };
+        *slab.row_mut(index) = *shred.payload();
+        self.held.insert(index) && self.rows.insert(index)
     }
 
     fn slab_from(&mut self, slabs: &Slabs, header: &VerifiedHeader) -> Option<&mut Slab> {
@@ -327,7 +347,7 @@ impl PartialSet {
         self.has_failed = true;
         let slab = self.slab.take();
         let unvetted = Vec::from_iter(self.bare.extract_if(.., |bare| !bare.is_vetted()));
-        if unvetted.is_empty() {
+        if unvetted.is_empty() && self.rows.count() == 0 {
             if self.search.is_some() {
                 return InsertOutcome::New;
             }
@@ -336,6 +356,7 @@ impl PartialSet {
             return InsertOutcome::Garbled;
         }
         out.count(Counter::SetsRechecked);
+        self.rows = ShredBitmap::default();
         self.recount();
         InsertOutcome::Recheck(unvetted.iter().map(|bare| bare.to_packet(header, &slab)).collect())
     }

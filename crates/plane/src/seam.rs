@@ -23,7 +23,7 @@ use kestrel_shred::{
     CodedSet, EncodedSet, Header, SetId, Shred, SignedHeader, Slot, VerifiedHeader, VerifiedShred,
 };
 
-use crate::answers::Received;
+use crate::answers::{Claim, Received};
 use crate::leading::Ticket;
 use crate::router::Notice;
 use crate::view::View;
@@ -249,11 +249,7 @@ pub enum Order {
         only_asked: bool,
     },
     /// The core has just asked a peer for this set, so take the answers.
-    Expect {
-        set: SetKey,
-        /// Whether an id from the client leads to it. Only then may an answer let it in.
-        is_named: bool,
-    },
+    Expect(SetKey, Claim),
     /// Drop a set that was let in by a view which was out of date.
     Refuse(SetKey),
     /// Drop the shreds of the slot's sets that are short.

@@ -368,6 +368,26 @@ impl Sets {
         outcome
     }
 
+    /// Adds the payload of an answer that has not been verified, if it claims a known set that `is_allowed` such, and has a free
+    /// row for it (I7).
+    pub(crate) fn insert_row(
+        &mut self,
+        env: &Env,
+        out: &mut dyn Port,
+        shred: &Unhashed,
+        is_allowed: impl FnOnce(SetId) -> bool,
+    ) -> Option<(SetKey, InsertOutcome)> {
+        let (slot, number, index) = shred.place();
+        let versions = self.slots.get_mut(&slot)?.places.get_mut(usize::from(number))?;
+        let set = versions.iter_mut().find(|set| shred.claims(&set.header))?;
+        let key = SetKey::of(&set.header);
+        let Stage::Partial(partial) = &mut set.stage else { return None };
+        (is_allowed(key.id) && partial.put_row(&self.slabs, &set.header, shred)).then(|| {
+            let rebuild = |it: &mut PartialSet, header: &_| it.rebuild_if_enough(env, out, header);
+            (key, set.insert(env, &mut self.changed, (Route::Repair, index), rebuild))
+        })
+    }
+
     /// Adds a bare shred whose MAC has not been checked, if its set is known and will take it so (I7). Otherwise
     /// it returns `None`, and the shred must be vetted.
     pub(crate) fn insert_unvetted(

@@ -49,7 +49,7 @@ impl Addressee {
     pub fn of(cluster: &Cluster, order: &Order) -> Self {
         let set = match order {
             Order::Adopt(header) => SetKey::of(header),
-            Order::Reopen { set, .. } | Order::Expect { set, .. } | Order::Refuse(set) => *set,
+            Order::Reopen { set, .. } | Order::Expect(set, _) | Order::Refuse(set) => *set,
             Order::Take(_, _, shred) => SetKey::of(shred.signed_header()),
             Order::Lend(loan) => loan.set,
             Order::Handle(came) => {

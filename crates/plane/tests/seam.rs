@@ -12,7 +12,7 @@ use kestrel_link::time::Time;
 use kestrel_link::wire::packet::{Body, Route};
 use kestrel_link::{Identity, Link};
 use kestrel_plane::relay::maps::KnownMaps;
-use kestrel_plane::{Core, Order, Referral, Report, SetKey, Shard, View};
+use kestrel_plane::{Claim, Core, Order, Referral, Report, SetKey, Shard, View};
 use kestrel_shred::{ClusterId, CodedSet, PerLane, SecretKey, Shredder, Slot};
 
 const GENESIS_MS: u64 = 1_700_000_000_000;
@@ -177,9 +177,9 @@ fn an_order_that_changes_a_set_is_followed_by_its_progress() {
 fn only_expected_answers_are_used_without_the_core_which_hears_their_sum() {
     let mut rig = Rig::new();
     let set = rig.set(1);
-    let mut answer = |is_named: Option<bool>, indices| {
-        let expect = |is_named| Order::Expect { set: SetKey::of(set.header()), is_named };
-        rig.core.orders.extend(is_named.map(expect));
+    let mut answer = |claim: Option<Claim>, indices| {
+        let expect = |claim| Order::Expect(SetKey::of(set.header()), claim);
+        rig.core.orders.extend(claim.map(expect));
         let reports = rig.send_by(Route::Repair, &set, indices);
         let useful =
             |it: &Report| if let Report::Received(it) = it { Some(it.useful) } else { None };
@@ -187,8 +187,8 @@ fn only_expected_answers_are_used_without_the_core_which_hears_their_sum() {
         (referred, Vec::from_iter(reports.iter().filter_map(useful)))
     };
     assert_eq!(answer(None, 0..5), (5, vec![]));
-    assert_eq!(answer(Some(false), 0..5), (5, vec![]));
-    assert_eq!(answer(Some(true), 0..60), (0, vec![60]));
+    assert_eq!(answer(Some(Claim::Unnamed), 0..5), (5, vec![]));
+    assert_eq!(answer(Some(Claim::Named), 0..60), (0, vec![60]));
     assert_eq!(answer(None, 60..128), (0, vec![68]));
     // Late answers do not bring back a set that has been stored and forgotten.
     rig.core.orders.push_back(Order::Forget(set.header().slot));

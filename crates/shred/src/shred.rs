@@ -72,6 +72,11 @@ impl<'a> Unhashed<'a> {
         (self.header.slot, self.header.number, self.index)
     }
 
+    /// Its payload, which nothing vouches for yet.
+    pub fn payload(&self) -> &'a Payload {
+        self.payload
+    }
+
     /// Whether it says that it is of this set. A signature is good for one set at most, so a shred
     /// that says so is either of this set or of none.
     pub fn claims(&self, set: &SignedHeader) -> bool {

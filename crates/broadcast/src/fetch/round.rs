@@ -19,7 +19,7 @@ use kestrel_link::io::outputs::Outputs;
 use kestrel_link::time::{Time, ms};
 use kestrel_link::wire::message::{ANY_SET, Request};
 use kestrel_link::wire::shred_bitmap::ShredBitmap;
-use kestrel_plane::{Order, SetKey};
+use kestrel_plane::{Claim, Order, SetKey};
 use kestrel_shred::{Header, SetId, Slot};
 
 use crate::fetch::catalogue::{Catalogue, Step, steps_per_round};
@@ -503,7 +503,12 @@ impl<'a> Round<'a> {
         self.pursue(key, terms, Request::Shreds { slot, set, held, count });
         if self.requests.sent_at(key) != sent_at {
             let set = SetKey { slot, number: header.number, id: set };
-            self.orders.push(Order::Expect { set, is_named: terms.trust.is_named() });
+            let claim = match terms.class {
+                _ if !terms.trust.is_named() => Claim::Unnamed,
+                Class::Live => Claim::Named,
+                Class::Bulk => Claim::Bulk,
+            };
+            self.orders.push(Order::Expect(set, claim));
         }
         // A set that nobody seems to have does not count against the window, or it could block the
         // sets behind it.

@@ -22,6 +22,10 @@ impl ShredBitmap {
         self.0.iter_mut().zip(other.0).for_each(|(own, theirs)| *own |= theirs);
     }
 
+    pub fn remove(&mut self, index: u8) {
+        self.0[usize::from(index / 8)] &= !(1 << (index % 8));
+    }
+
     /// A random index below `end` that neither this set nor `other` has, if there is one.
     pub fn draw_outside(&self, other: &Self, end: usize, rng: &mut fastrand::Rng) -> Option<u8> {
         let free: [u64; 4] = std::array::from_fn(|word| {
@@ -41,7 +45,12 @@ impl ShredBitmap {
     }
 
     pub fn count(&self) -> usize {
-        self.0.iter().map(|byte| byte.count_ones() as usize).sum()
+        self.0
+            .as_chunks()
+            .0
+            .iter()
+            .map(|&word| u64::from_le_bytes(word).count_ones() as usize)
+            .sum()
     }
 }
 

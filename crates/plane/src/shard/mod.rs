@@ -5,11 +5,13 @@
 //! | [`receive`] | a datagram, until it is known who sent it and whose business it is |
 //! | [`whole`] | a whole shred: letting its set in, relaying it and adding it |
 //! | [`bare`] | a bare shred, and when it is vetted |
+//! | [`row`] | an answer that is used unverified |
 //! | [`rebuild`] | a set that has enough shreds |
 
 mod bare;
 mod rebuild;
 mod receive;
+mod row;
 mod whole;
 
 use std::collections::VecDeque;
@@ -176,7 +178,7 @@ impl Shard {
             }
             Order::Adopt(header) => self.sets.adopt(header),
             Order::Reopen { set, only_asked } => self.sets.reopen(set, only_asked),
-            Order::Expect { set, is_named } => self.asked.expect(now, set.id, is_named),
+            Order::Expect(set, claim) => self.asked.expect(now, set.id, claim),
             Order::Refuse(set) => {
                 self.asked.close(set.id);
                 self.sets.remove(set);

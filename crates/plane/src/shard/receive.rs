@@ -34,7 +34,8 @@ impl Turn<'_> {
             for (arrival, datagram) in &opened {
                 for frame in datagram.frames() {
                     let Some(packet) = self.take_frame(arrival, frame) else { continue };
-                    if let Some(outcome) = self.handle_unhashed(&packet) {
+                    let outcome = self.take_as_row(arrival, &packet);
+                    if let Some(outcome) = outcome.or_else(|| self.handle_unhashed(&packet)) {
                         self.finish_packet(outcome);
                         continue;
                     }
@@ -81,7 +82,10 @@ impl Turn<'_> {
         let Some(arrival) = self.open_datagram(&datagram) else { return };
         for packet in datagram.into_packets() {
             let Body::Message(frame) = &packet.body else {
-                self.take_packet(packet);
+                match self.take_as_row(&arrival, &UnhashedPacket::of(&packet)) {
+                    Some(outcome) => self.finish_packet(outcome),
+                    None => self.take_packet(packet),
+                }
                 continue;
             };
             match self.take_frame(&arrival, frame) {

@@ -7,6 +7,7 @@ use kestrel_link::io::outputs::IP_UDP_BYTES;
 use kestrel_link::wire::packet::Route;
 use kestrel_shred::{Shred, SignedHeader, VerifiedShred};
 
+use crate::answers::Claim;
 use crate::parked::Awaited;
 use crate::router::UnknownMap;
 use crate::seam::{Handover, Report, SetKey};
@@ -29,7 +30,7 @@ impl Turn<'_> {
             let verified = known.admit(shred.clone()).expect("it was found by its set id");
             return Some(self.take_whole(came, route, verified, false));
         }
-        let may_enter = expected.map_or_else(|| self.may_admit(header), |it| it.is_named);
+        let may_enter = expected.map_or_else(|| self.may_admit(header), |it| it >= Claim::Named);
         (may_enter && self.checks_for(came.from)).then(|| {
             self.tell(Report::Unknown(came.from, shred.clone()));
             let (env, out) = self.core.port();

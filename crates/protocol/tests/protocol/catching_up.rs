@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kestrel_protocol::{ANY_SET, Body, Counter, Event, Message, Request, Route, ValidatorFile};
-use kestrel_shred::{BlockRef, Slot};
+use kestrel_shred::{BlockRef, Shred, Slot};
 
 use crate::net::traffic::message;
 use crate::net::*;
@@ -105,6 +105,25 @@ fn false_headers_of_stretches_cost_only_time() {
     });
     begin(&mut net, chain[599], false);
     assert!(time_until_rooted(&mut net, &chain) <= ms(1500) && lies.get() > 0);
+}
+
+#[test]
+fn a_peer_that_garbles_its_answers_costs_few_sets_and_no_wrong_byte() {
+    let (mut net, chain) = missed(file([1; 4]), 12, 2_000_000);
+    net.meddler = Box::new(|from, _, body| match &body {
+        Body::Shred(Route::Repair, shred) if from == 1 && shred.index() == 100 => {
+            let mut bytes = shred.as_bytes().to_vec();
+            *bytes.last_mut().unwrap() ^= 1;
+            Some(Body::Shred(Route::Repair, Shred::parse(&bytes).unwrap()))
+        }
+        _ => Some(body),
+    });
+    begin(&mut net, chain[11], false);
+    assert!(time_until_rooted(&mut net, &chain) <= ms(1000));
+    let node = &net.nodes[LAGGARD];
+    assert!((1..30).contains(&node.count(Counter::SetsRechecked)));
+    assert_eq!(node.count(Counter::RebuiltSets), 12 * 16);
+    assert!(!node.events.iter().any(|it| matches!(it.1, Event::Invalid { .. })));
 }
 
 #[test]
