@@ -104,6 +104,9 @@ The [glossary](../docs/glossary.md) explains the terms. Older pages say *view* f
 | [runs](runs.md) | How do several shreds reach a peer in one send? |
 | [small-blocks](small-blocks.md) | When does a block take one hop, and what does one of 2 kB cost? |
 | [catching-up-fast](catching-up-fast.md) | How does catching up use a fast link? |
+| [answers-in-shards](answers-in-shards.md) | How do answers and feeds keep off the packet thread, and what limits catching up? |
+| [stretches](stretches.md) | How is a chain traced and fetched from distant peers? |
+| [writing-behind](writing-behind.md) | Why does a second thread write the store's frames? |
 | [log](log.md) | Why one log in place of twenty kinds of file, and what does it cost? |
 | [archive-of-segments](archive-of-segments.md) | How does the archive take whole segments, and how fast? |
 | [the-store-sets-the-pace](the-store-sets-the-pace.md) | Why does the store, and not the protocol, budget the disk? |

@@ -43,7 +43,8 @@ in a cluster of slow blocks. With one arena for all four nodes the rate was 250 
 ## A feed and its follower's width
 
 A follower says how many shards it has in each `Follow`. At first only that counted for a guest. A follower that widened then had all its feed at one shard for up to 100 ms, and lost 9,000 to 34,000 datagrams,
-so that 2 to 5 blocks were repaired up to 1.7 s late. Now the greater of the two ends' widths counts, as between members, and an upstream under such a load is wide already.
+so that 2 to 5 blocks were repaired up to 1.7 s late. Now the greater of the two ends' widths counts, as between members, since an upstream under such a load is wide already.
+At 320 MB/s from a cold start, 3 or 4 blocks of 200 still needed repair. They are probably the first, which come before either end has widened. That was not traced.
 
 A stray from an upstream would have drawn a probe, which only members have a line for. That panic was found by reading before it landed, and the test with strays covers it.
 
@@ -51,3 +52,8 @@ A stray from an upstream would have drawn a probe, which only members have a lin
 
 On links of 25 Gbit/s the rate levels off at 550 to 740 MB/s with no thread over 60% busy. The pace holds it: an answer earns a further request only if it has queued for under 10 ms, and the 90th percentile sits just there.
 The median is 6 ms. A round's requests leave together, each peer serves them in a row, and four beats lie on the way. With 30 ms the rate was a tenth higher. That is the queue which live blocks would wait behind, so it stays.
+On 8 cores and with live blocks, 20 ms gave 389 and 362 where 10 gave 340 and 320.
+
+**The aim of 600 is missed, and on the quiet machine by half.** With 32 Zen 3 cores the whole of 2.4 GB came at 234, 266 and 311 MB/s, and its second half at 201, 224 and 442. Twelve Zen 5 cores gave 438, and 572.
+No profile was taken there. The guess is the same pace: the peers code more slowly and read a disk that all four nodes share, and an answer that is slow to be served counts as one that has queued.
+The control law was new in that run, but in a run on Zen 5 it measured no limit. The next step is for a peer to say how long it held a request, and then to read and code on several threads.

@@ -101,7 +101,7 @@ The bare prototype took 34 ms for one copy on a processor with GFNI and AVX-512.
 
 ## The steps that are left
 
-1. **Repair in the shards.** Each answer crosses to the core and back. After the core has taken one answer for a set, the shard could take the others for a while, and sum `Received` by set and sender. A follower's feed needs the same.
+1. **Repair in the shards.** [That is done.](answers-in-shards.md)
 2. **Lead through the shards.** `Work::Code` is the last job, and `Adopt` can carry the coded set. Any thread may number any class, so the core can hand its trains over.
 3. **Delete the jobs, workers, readers and send threads.** A node with one shard still needs them for the two above and against floods. Catching up, leading and floods must first be reasons to widen, and then a node must be able to narrow again.
 4. **Hooks for each shard,** without which `small-committee.toml` cannot gain.

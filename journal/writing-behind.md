@@ -24,7 +24,9 @@ These are MB/s for blocks of 8 MB in `limits`, alternately, on four cores of a b
 | --- | --- | --- |
 | 1,015, 948, 1,120, 942 | **1,187, 1,277, 1,187, 1,129** | 1,166 to 1,785 |
 
-That is a fifth more, for 0.02 ns a byte. Two earlier pairs, at a load of 120, went the other way: 1,249 and 1,456 against 1,137 and 1,299.
+On a quiet machine the store then made 1,620 to 1,830 MB/s, beside a bare log's 1,930 to 2,080. One thread had made 1,100 to 1,280 there on another day.
+
+In the table that is a fifth more, for 0.02 ns a byte. Two earlier pairs, at a load of 120, went the other way: 1,249 and 1,456 against 1,137 and 1,299.
 
 Frames are under way only within a batch, and all have been written before a sync. So the format, and what a crash can leave, are as before. Only a failure shows later, by up to two frames.
 A store without the thread writes each frame at the moment when it is waited for. So the seeded crash tests run the same logic, in a fixed order.
