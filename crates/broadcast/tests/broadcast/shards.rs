@@ -1,6 +1,6 @@
 //! Nodes with several shards, whose orders and reports take time.
 
-use kestrel_protocol::{Body, Counter, Event, Route, Stepping, ValidatorFile};
+use kestrel_protocol::{Body, Counter, Event, Route, Stepping, ValidatorFile, ValidatorIndex};
 use kestrel_shred::{CodedSet, Lanes, Slot};
 
 use crate::net::{Net, bytes, file, four_shards, id_of, ms};
@@ -125,6 +125,23 @@ fn peers_soon_learn_that_a_node_has_taken_several_shards() {
     }
     assert!(strays[0] > 0 && strays[1] == strays[3], "{strays:?}");
     assert!(chain.iter().all(|&it| net.nodes[1].completed(it) == Some(false)));
+}
+
+#[test]
+fn peers_that_have_no_reason_to_probe_learn_that_a_node_has_given_its_shards_up() {
+    let mut net = Net::with_shards(file_of(12), None);
+    net.with(1, |node, _| node.split_in_place(four_shards()));
+    net.chain(0..3, 700_000);
+    let widths = |net: &Net| {
+        let told =
+            |it: usize| net.nodes[it].protocol.link().out.lines.introduction(ValidatorIndex(1));
+        Vec::from_iter((2..12).map(|it| told(it).unwrap().width.get()))
+    };
+    net.run(1000);
+    assert_eq!(widths(&net), [4; 10]);
+    net.with(1, |node, _| node.merge_in_place());
+    net.run(1500);
+    assert_eq!(widths(&net), [1; 10]);
 }
 
 #[test]

@@ -90,6 +90,8 @@ pub(super) struct Line {
     pub(super) introduction: Introduction,
     answered_for: Time,
     probed_at: Time,
+    /// The width that this process has last told it.
+    pub(super) told_width: Width,
     /// Whether its next messages are to draw a probe.
     pub(super) is_misaddressed: bool,
     receipt_time: Option<u32>,

@@ -85,6 +85,21 @@ impl Lines {
         locked(&self.shared.guest_widths).get(&guest).copied().unwrap_or_default()
     }
 
+    /// What this process says of itself in an answer to `peer`.
+    pub(crate) fn tell(&self, peer: ValidatorIndex) -> Introduction {
+        let own = self.own();
+        if !peer.is_guest() {
+            self.with(peer, |line| line.told_width = own.width);
+        }
+        own
+    }
+
+    /// Whether the member `peer` was last told a greater width than this process has now.
+    pub(crate) fn was_told_more(&self, peer: ValidatorIndex) -> bool {
+        let own = self.own().width;
+        self.read(peer, |line| line.told_width > own).unwrap_or(false)
+    }
+
     /// What `peer` has said of itself in its answer to the latest challenge.
     pub fn introduction(&self, peer: ValidatorIndex) -> Option<Introduction> {
         self.read(peer, |line| line.introduction).filter(|it| it.process != ProcessId::default())

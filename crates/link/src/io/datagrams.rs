@@ -53,7 +53,8 @@ impl Outputs {
         }
     }
 
-    /// Probes some of the members that have been heard, and have not said which features they have (W13).
+    /// Probes some of the members that have been heard, and have not said which features they have (W13), or still cut
+    /// their runs for shards that this node has given up (W1).
     pub(crate) fn ask_for_introductions(&mut self, env: &Env) {
         let members = env.cluster.epoch_at(env.now).members();
         let (last, first) = members.split_at(self.rng.usize(..members.len()));
@@ -61,6 +62,8 @@ impl Outputs {
         for peer in sample {
             if self.lines.process_of(peer) != 0 && self.lines.introduction(peer).is_none() {
                 self.ask_for_process(env, peer);
+            } else if self.lines.was_told_more(peer) && self.peers.is_confirmed(env.now, peer) {
+                self.draw_probe(env, peer);
             }
         }
     }

@@ -216,7 +216,7 @@ impl Outputs {
         challenge: u64,
         report: Option<Report>,
     ) {
-        let own = self.lines.own();
+        let own = self.lines.tell(to);
         let answer = |report| Message::Alive(nonce, challenge, report, own).encode();
         let full = report.map(|it| answer(Some(it))).filter(|body| self.admit(env, to, body));
         self.seal(env, to, full.unwrap_or_else(|| answer(None)), false);
