@@ -22,15 +22,19 @@ pub fn needs_arenas(config: &Path) -> bool {
     let look = || {
         // A pipe can be read only once.
         let file = NodeFile::read(Some(config).filter(|it| it.is_file())?).ok()?;
-        let path = Some(&file.validator_file).filter(|it| it.is_file())?;
-        let mut table: toml::Table = read_toml(path).ok()?;
-        table.insert("validator".into(), toml::Value::Array(Vec::new()));
-        let ValidatorFile { max_block_bytes, lanes, slot_ms, .. } = table.try_into().ok()?;
-        let rate =
-            max_block_bytes.saturating_mul(1000 * lanes.count()).checked_div(slot_ms as usize)?;
-        Some(file.shards.map_or(rate > SLOWEST_FOR_ARENAS, |it| it > 1))
+        file.shards.map(|it| it > 1).or_else(|| has_fast_blocks(&file.validator_file))
     };
     look().unwrap_or(false)
+}
+
+/// Whether the cluster of this validator file may send enough for that, if the file can be read.
+pub fn has_fast_blocks(validator_file: &Path) -> Option<bool> {
+    let mut table: toml::Table = read_toml(Some(validator_file).filter(|it| it.is_file())?).ok()?;
+    table.insert("validator".into(), toml::Value::Array(Vec::new()));
+    let ValidatorFile { max_block_bytes, lanes, slot_ms, .. } = table.try_into().ok()?;
+    let rate =
+        max_block_bytes.saturating_mul(1000 * lanes.count()).checked_div(slot_ms as usize)?;
+    Some(rate > SLOWEST_FOR_ARENAS)
 }
 
 /// Call this before any thread is started.

@@ -56,6 +56,9 @@ pub struct Args {
 pub struct NodeArgs {
     folder: PathBuf,
     node: usize,
+    /// If given, the allocator is tuned for this file's blocks, as that of `kestrel node` is.
+    #[arg(long)]
+    pub validator_file: Option<PathBuf>,
 }
 
 #[derive(clap::Args)]

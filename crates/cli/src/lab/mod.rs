@@ -28,8 +28,11 @@ pub enum Command {
 }
 
 pub fn run(command: Command) -> Outcome {
-    if matches!(command, Command::BenchNode(_) | Command::ClusterNode(_)) {
-        crate::allocator::tune_for_a_node(false);
+    if let Command::ClusterNode(args) = &command {
+        let file = args.validator_file.as_deref();
+        crate::allocator::tune_for_a_node(
+            file.and_then(crate::allocator::has_fast_blocks) == Some(true),
+        );
     }
     match command {
         Command::Cluster(args) => cluster::run(args),

@@ -15,7 +15,7 @@ use tokio::time::{sleep, timeout};
 use super::child::{ChildMessage, Tally};
 use super::consensus::Consensus;
 use super::run::Run;
-use crate::process::Process;
+use crate::process::{Process, cores};
 
 /// The hidden subcommand of `kestrel` that calls [`run_node`](super::run_node). Its arguments are
 /// the run's folder and the node's number.
@@ -62,7 +62,12 @@ impl Drop for Frozen<'_> {
 impl NodeProcess {
     pub fn begin(run: &Arc<Run>, node: usize) -> io::Result<Self> {
         let number = node.to_string();
-        let args = [NODE_COMMAND.as_ref(), run.layout.0.as_os_str(), number.as_ref()];
+        let mut args = vec![NODE_COMMAND.as_ref(), run.layout.0.as_os_str(), number.as_ref()];
+        // Only a node that has cores to itself can keep several shards busy.
+        let (world, validators) = (&run.script.world, run.layout.validators());
+        if 2 * world.nodes_on(world.host_of(node)).count() <= cores() {
+            args.extend(["--validator-file".as_ref(), validators.as_os_str()]);
+        }
         let (process, notes) = Process::start(&run.program, &args, &run.layout.log(node))?;
         Ok(Self {
             run: run.clone(),
