@@ -139,7 +139,10 @@ fn peers_that_have_no_reason_to_probe_learn_that_a_node_has_given_its_shards_up(
     };
     net.run(1000);
     assert_eq!(widths(&net), [4; 10]);
-    net.with(1, |node, _| node.merge_in_place());
+    net.with(1, |node, _| {
+        node.link_mut().watch_paths();
+        node.merge_in_place();
+    });
     net.run(1500);
     assert_eq!(widths(&net), [1; 10]);
 }

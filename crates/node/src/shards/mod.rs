@@ -6,6 +6,7 @@
 mod demand;
 mod flood;
 mod repeats;
+mod strays;
 #[cfg(test)]
 mod tests;
 mod thread;

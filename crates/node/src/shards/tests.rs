@@ -3,14 +3,15 @@
 use std::net::UdpSocket;
 
 use kestrel_protocol::{
-    Authenticator, Body, Cluster, Counter, Greeting, GreetingStep, Identity, Link, Message, Nonce,
-    PathKeys, Probe, Protocol, Recovered, Request, Route, Status, Uncached, Validator,
+    Authenticator, Body, Class, Cluster, Counter, Greeting, GreetingStep, Identity, Link, Message,
+    Nonce, PathKeys, Probe, Protocol, Recovered, Request, Route, Status, Uncached, Validator,
     ValidatorFile, WIRE_VERSION, guest_pair_key,
 };
 use kestrel_shred::{ClusterId, SecretKey, Shredder, Slot};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
+use super::strays::Strays;
 use super::trays::QUEUED_DATAGRAMS;
 use super::*;
 
@@ -20,6 +21,8 @@ struct Reader {
     flood: FloodWatch,
     socket: Socket,
     inbox: Inbox,
+    cluster: Cluster,
+    strays: Strays,
     sender: UdpSocket,
     /// How full the socket seems to be.
     share_found: f64,
@@ -30,9 +33,11 @@ impl Reader {
         let socket = Socket::bind(([127, 0, 0, 1], 0).into(), 4 << 20, true).unwrap();
         let sender = UdpSocket::bind("127.0.0.1:0").unwrap();
         sender.connect(socket.address()).unwrap();
-        let (trays, (flood, inbox, share_found)) =
+        let (trays, (flood, inbox, strays, share_found)) =
             (Trays::new(Width::new(2).unwrap()), Default::default());
-        Self { trays, flood, socket, inbox, sender, share_found }
+        let only = Validator::new(SecretKey::from_seed([1; 32]).public(), 1, socket.address());
+        let cluster = Cluster::new(ValidatorFile::new(ClusterId([7; 32]), 0, vec![only])).unwrap();
+        Self { trays, flood, socket, inbox, cluster, strays, sender, share_found }
     }
 
     /// Does what the packet thread does ten times a second.
@@ -58,7 +63,7 @@ impl Reader {
                 (self.inbox.share_found, left) = (self.share_found, left - self.inbox.len());
                 own.extend(
                     self.trays
-                        .sort(&self.inbox, Some(0), |_, _| false)
+                        .sort(&self.inbox, Some((0, &self.cluster, &mut self.strays)), |_, _| false)
                         .own
                         .iter()
                         .map(|it| it.to_vec()),
@@ -117,6 +122,19 @@ fn a_reader_keeps_its_own_classes_and_passes_the_others_on_in_their_order() {
     let mixed = (0..200).flat_map(|nth| [2, 3, 0x20].map(|class| vec![WIRE_VERSION, class, nth]));
     assert_eq!(reader.read(&Vec::from_iter(mixed)), of(2));
     assert_eq!([reader.take(1), reader.take(CORE)], [of(3), of(0x20)]);
+}
+
+#[test]
+fn all_but_the_first_of_the_shreds_that_a_sender_has_put_in_the_wrong_class_go_straight_to_their_shard()
+ {
+    let mut node = Loaded::new();
+    let [own, other] = [2, 3].map(|slot| first_wave(&node, Slot(slot)));
+    assert!(other.iter().all(|it| Class::of_shreds_in(it) == Some(Class::FIRST)));
+    for ms in [1000, 1250] {
+        node.reader.strays.begin(Time::from_unix_ms(ms));
+        let kept = node.reader.read(&[&other[..100], &own, &other[100..]].concat());
+        assert!(kept == [&other[..1], &own].concat() && node.reader.take(1) == other[1..]);
+    }
 }
 
 #[test]

@@ -13,6 +13,7 @@ use kestrel_protocol::{Beat, Delivery, Remote, Time, beat};
 use kestrel_shred::Slot;
 
 use super::demand::Meter;
+use super::strays::Strays;
 use super::trays::{CORE, DATAGRAMS_PER_BUFFER, Trays};
 use super::{Board, Post, Said};
 use crate::client::mailbox::Mailer;
@@ -81,14 +82,15 @@ pub(super) struct ShardThread {
     addressed_by: Option<(u64, Slot)>,
     beat: Beat,
     meter: Meter,
+    strays: Strays,
     /// When the latest turn began that left nothing unread.
     emptied_at: Time,
 }
 
 impl ShardThread {
     pub(super) fn new(nth: usize, links: Links, setting: Setting) -> Self {
-        let (shard, former, addressed_by, beat, meter, emptied_at) = Default::default();
-        Self { nth, shard, links, setting, former, addressed_by, beat, meter, emptied_at }
+        let (shard, former, addressed_by, beat, meter, strays, emptied_at) = Default::default();
+        Self { nth, shard, links, setting, former, addressed_by, beat, meter, strays, emptied_at }
     }
 
     pub(super) fn run(mut self) {
@@ -187,7 +189,9 @@ impl ShardThread {
             found.has_left_some |= inbox.is_full();
             found.datagrams += inbox.len();
             if inbox.len() > 0 {
-                let (reader, quic) = (self.shard.as_ref().map(|_| self.nth), &self.setting.quic);
+                self.strays.begin(now);
+                let Self { nth, shard, strays, setting: Setting { quic, .. }, .. } = self;
+                let reader = shard.as_ref().map(|it| (*nth, it.addressed_by().0, strays));
                 let sorted = trays.sort(inbox, reader, |ends, it| quic.takes(ends, it));
                 self.knock(sorted.given & !(1 << self.nth));
                 self.deliver(now, &sorted.own);

@@ -1,17 +1,20 @@
 //! How a datagram that one thread has read gets to the thread whose business it is.
 //!
 //! The kernel steers most datagrams to the right one. The others are laid in that thread's *tray*. They are those that GRO has joined
-//! to another class's, and all while the shards share one socket. In a [flood](super::flood) the junk is dropped on the way.
+//! to another class's, [strays](super::strays), and all while the shards share one socket. In a [flood](super::flood) the junk is dropped on the way.
 
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock, Mutex, MutexGuard};
 
-use kestrel_protocol::{Class, Counter, Counters, GREATEST_SIZE, MAX_DATAGRAM_BYTES, Width};
+use kestrel_protocol::{
+    Class, Cluster, Counter, Counters, GREATEST_SIZE, MAX_DATAGRAM_BYTES, Width,
+};
 
 use super::flood::{Filter, Verdict};
 use super::repeats::Repeats;
+use super::strays::Strays;
 use crate::net::{BATCH, Ends, Inbox};
 
 /// The most datagrams that may wait for the packet thread. Twice as many may wait for all the shards together.
@@ -105,7 +108,7 @@ pub(crate) struct Trays {
     /// About how many repeats have been seen while there was no filter.
     unfiltered_repeats: AtomicU64,
     dropped: Mutex<Dropped>,
-    /// The datagrams that the kernel has steered to the wrong shard.
+    /// The datagrams that have reached the wrong shard.
     pub(super) strays: AtomicU64,
 }
 
@@ -142,12 +145,12 @@ impl Trays {
         }
     }
 
-    /// Sorts what the shard `reader` has read, but for what `is_taken` by another. A thread that has no shard at present gives
+    /// Sorts what a shard has read, but for what `is_taken` by another. A thread that has no shard at present gives
     /// the packet thread everything.
     pub(super) fn sort<'a>(
         &self,
         inbox: &'a Inbox,
-        reader: Option<Owner>,
+        mut reader: Option<(Owner, &Cluster, &mut Strays)>,
         is_taken: impl Fn(&Ends, &[u8]) -> bool,
     ) -> Sorted<'a> {
         let verdicts = locked(&self.filter).clone().map(|it| it.judge(inbox, &self.repeats));
@@ -156,10 +159,17 @@ impl Trays {
         }
         let (mut own, mut others) = (Vec::with_capacity(inbox.len()), Vec::new());
         for (nth, (ends, datagram)) in inbox.with_ends().enumerate() {
-            let class = Class::of_shreds_in(datagram).filter(|_| reader.is_some());
-            let owner = class.map_or(CORE, |it| it.shard(self.width));
+            let owner = match Class::of_shreds_in(datagram).zip(reader.as_mut()) {
+                None => CORE,
+                Some((class, (own, ..))) if class.shard(self.width) != *own => {
+                    class.shard(self.width)
+                }
+                Some((_, (own, cluster, strays))) => {
+                    strays.shard_for(cluster, (*own, self.width), ends.peer, datagram)
+                }
+            };
             match &verdicts {
-                None if Some(owner) == reader => own.push(datagram),
+                None if reader.as_ref().is_some_and(|it| it.0 == owner) => own.push(datagram),
                 _ if owner == CORE && is_taken(ends, datagram) => {}
                 None => others.push((owner, Verdict::PASS, ends, datagram)),
                 Some(verdicts) => others.push((owner, verdicts[nth], ends, datagram)),
