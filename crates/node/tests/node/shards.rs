@@ -3,7 +3,7 @@
 use std::net::UdpSocket;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use kestrel_node::net::usual_width;
 use kestrel_node::protocol::{
@@ -11,6 +11,7 @@ use kestrel_node::protocol::{
 };
 use kestrel_node::shred::{CodedSet, Shredder};
 use kestrel_node::{Cluster, Error, Event, Hook, Node, ShardHook, ShardWire, Slot, Time, Wire};
+use rustix::time::{ClockId, clock_gettime};
 
 use crate::rig::{Rig, contents, free_address, pause, publish, read, run, told};
 
@@ -125,16 +126,9 @@ fn each_shard_has_a_hook_of_its_own_which_can_hold_datagrams_back() {
     });
 }
 
-/// While it is told to, it keeps the packet thread busy.
+/// Each time that it is told to, it has one turn of the packet thread take 25 ms of processor time, however busy the machine is.
 #[derive(Clone, Default)]
 struct Toil(Arc<AtomicBool>);
-
-impl Toil {
-    fn work(&self) {
-        let until = Instant::now() + Duration::from_millis(1);
-        while self.0.load(Relaxed) && Instant::now() < until {}
-    }
-}
 
 impl Hook for Toil {
     fn for_shard(&self) -> Option<Box<dyn ShardHook>> {
@@ -144,7 +138,10 @@ impl Hook for Toil {
     }
 
     fn tick(&mut self, _: &mut Wire) {
-        self.work();
+        let used = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
+        let until = used() + Duration::from_millis(25);
+        while used() < until {}
+        self.0.store(false, Relaxed);
     }
 
     fn next_deadline(&self) -> Time {
@@ -163,8 +160,8 @@ fn a_busy_node_takes_several_shards_amid_its_blocks_and_gives_them_up_when_it_is
     nodes.push(Node::start(config).unwrap());
     run(async {
         for (is_busy, shards) in [(true, most), (false, 1), (true, most)] {
-            toil.0.store(is_busy, Relaxed);
             while nodes[3].stats().await?.shards != shards {
+                toil.0.store(is_busy, Relaxed);
                 pass_bytes(&nodes[0], &nodes[1..], &contents(300_000, 1)).await?;
             }
             let before = nodes[3].stats().await?.protocol[Counter::RelayedPackets];
