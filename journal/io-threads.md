@@ -1,5 +1,6 @@
 # Parcels, reader threads and wake-ups
 
+[Shards](shard-threads.md#without-reader-and-send-threads) have since replaced the reader and send threads.
 [Packets, turns and threads](packet-io.md) has the design that this changes. Unless a figure says otherwise, it is from the optimised
 development build on a Zen 5 machine of 32 cores whose load was 90 to 120. Only counts and shares mean much there.
 

@@ -1,7 +1,7 @@
 # Several shards, each with a thread and a socket
 
-**In trials of seconds, one node now carries about 320 MB/s on 4 cores and 600 on 8, where `cc66ecaa` carries 200 and 250. No trial of a minute has held. The aims of 200, 600 and 1,100 on 1, 4 and 8 cores are missed.**
-[The seam](shards.md) between a shard and the core came first. This page has how several shards run, what that gains, and what is left.
+[The seam](shards.md) between a shard and the core came first. This page has how several shards run, and what that gained when they were first built.
+[Its last part](#without-reader-and-send-threads) has how they then replaced the reader and send threads. [The benchmarks](../docs/benchmarks.md#several-shards) have today's figures.
 
 ## The design
 
@@ -15,10 +15,10 @@
 | A view that is out of date? | The core checks each `Seen` again, and answers a wrong one with `Refuse`. | |
 | Blocks that overtake each other? | A held block raises `fresh_from` only when it leaves memory. | With slots of 13 ms most blocks are overtaken, and their first shreds would all go through the core. |
 | A full queue? | Packets for the core have rooms by kind, evidence the largest. Reports are never dropped: with 32 MiB unheard, a shard stops reading. | |
-| How many shards? | One, until the shreds that were of use add up to half a core for some time. Then twice what the cluster's largest blocks need. | A number fixed at the start, by the limit on blocks, was built first (`35ffdcb4`). See below. |
+| How many shards? | One, or as many as there are cores, [by the processor time](#one-rule-for-the-width). | A number fixed at the start, by the limit on blocks, was built first (`35ffdcb4`). See below. |
 | How does a peer learn that? | A stray makes the node send its sender a probe with a wrong `to`, which draws a probe by W3. | A new field would have changed the wire. |
-| A source port for each class? | Only toward a receiver that has several shards. | Toward the others it only adds a way to be stopped by a firewall. |
-| A test hook, or no steering? | The packet thread reads for all, and hands datagrams over. With a hook it also sends for all. | Hooks for each shard are not built, so `kestrel cluster` is no faster. |
+| A source port for each class? | [No](#no-source-ports). | It was built, and firewalls stopped it. |
+| A test hook? | It makes one for each shard. | One that must see every packet, as an adversary's does, has the packet thread read and send for all. |
 
 **Why a node begins with one.** A cluster's limit on blocks says little of its load, and spare shards are dear. These are single runs of a debug build, on 4 cores of a busy machine.
 
@@ -27,9 +27,9 @@
 | 2 kB | 0.99; 1.45 | 1.1; 1.0 | 6.0; 4.4 |
 | 250 kB | 3.26; 4.46 | 6.4; 2.1 | 12.8; 6.1 |
 
-Stripes' runs join lanes, and classes cut them. A node never narrows again, so one burst of load leaves it that cost until it restarts.
+Stripes' runs join lanes, and classes cut them.
 
-## What it gains
+## What it gained at first
 
 These are single trials of 9 s at `ee823634`, in the first 2 of which the rate rises. The machine had 32 quiet cores of an AMD EPYC with AVX2 only, and socket buffers of 4 MB. The median node among 2,000
 relays 2.8 copies, stores every block, and serves each by gRPC. *Whole* blocks are handed to their leaders at once, which gives runs of 10 and not of 5.6.
@@ -50,7 +50,7 @@ relays 2.8 copies, stores every block, and serves each by gRPC. *Whole* blocks a
 
 [Later trials](../docs/benchmarks.md#several-shards), alternating with `cc66ecaa`, held 600 three more times, and 320 once in two.
 With 4 shards, the node of most stake costs a quarter less at 20 MB/s. But its p99 of relaying rose from 5 to 24 ms: one shard sends all of a batch, which eight send threads had shared.
-The benchmark gives it those shards from the start. By `demand.rs`, a running node would take them only from about 35 copies on, and this one relays 20.
+The benchmark gives it those shards from the start. By the rule of that time, a running node would have taken them only from about 35 copies on, and this one relays 20.
 
 | each change by itself | before | after |
 | --- | --- | --- |
@@ -60,7 +60,7 @@ The benchmark gives it those shards from the start. By `demand.rs`, a running no
 
 The rise of the rate, and 32 MiB of room for the disk for each shard, came together and took those 6 to none.
 
-## No trial of a minute has held
+## No trial of a minute held then
 
 Each ran once, at `cced5d6b`. The machine's processors waited for their host for 8 to 37 s in a run, where it had been under 1 s. The trial of 320 MB/s had a quiet host, so contention does not explain all.
 
@@ -99,10 +99,94 @@ The bare prototype took 34 ms for one copy on a processor with GFNI and AVX-512.
 - All 174 tests of real nodes passed with `NODE_SHARDS=4`.
 - Widening amid a wave is tested in virtual time. On real processes it was only seen in the benchmark, since no test may depend on a machine's speed.
 
-## The steps that are left
+## Without reader and send threads
 
-1. **Repair in the shards.** [That is done.](answers-in-shards.md)
-2. **Lead through the shards.** `Work::Code` is the last job, and `Adopt` can carry the coded set. Any thread may number any class, so the core can hand its trains over.
-3. **Delete the jobs, workers, readers and send threads.** A node with one shard still needs them for the two above and against floods. Catching up, leading and floods must first be reasons to widen, and then a node must be able to narrow again.
-4. **Hooks for each shard,** without which `small-committee.toml` cannot gain.
-5. **Huge pages, and no cold copy.** The prototype gained 4% and 6%.
+[Repair](answers-in-shards.md) and leading moved into the shards at the same time. Beside the shards, a node still had up to two reader threads and eight send threads, each with a rule that started it. They reordered datagrams ([2380](bugs/2380-a-sender-reorders-beyond-the-window.md)), and a node
+that had widened never narrowed. The figures below are from the optimised development build, on quiet cores of a busy AMD EPYC, and are single runs unless several are given.
+
+### One rule for the width
+
+The old rule counted useful shreds and relayed packets, at assumed costs. So leading, catching up and floods never widened a node, which is why they needed threads of their own.
+The new one reads the threads' processor clocks, and has no model of costs.
+
+| choice | why |
+| --- | --- |
+| Processor time, and not the time that a turn takes | Where many nodes share a core, every turn is slow, and all of them would widen. |
+| The packet thread and the shards together, and not the shard's part alone | The sum can be read in both states. It is higher with several shards, which is all the hysteresis that is needed. A node whose core alone is busy widens for little gain. |
+| 20 ms of unbroken work, and not a mean | The node of most stake is idle between batches, and sends each in tens of ms. The old rule allowed 400 ms. |
+| Straight to the cores' number, and not by doubling | Each change makes every peer send strays for a round trip. |
+| Threads stay, and sleep | What a hook or a socket still holds for a thread then needs no hand-over. |
+
+To narrow, the threads give their shards back while the core's orders wait. The core runs them itself until nothing is under way, and merges their sets and what they have relayed.
+Waiting for all their queues to be empty at once would never end under stripes, so the old routers stay until they have sent what they had queued.
+
+### Sending
+
+Without send threads one shard sent a whole batch. Now a pile that takes over 0.5 ms goes to a backlog which idle shards work off, and so does nearly all that the core sends. That is the send threads' design without the threads.
+The backlog has 16 lanes by peer and class, and one thread at a time sends from a lane, which keeps the numbers in order. Urgent shreds no longer overtake bulk ones there; the pacer has ranked them already.
+
+    kestrel bench --only top --cores 8 --slots 20 --warm-up 2
+
+| node of most stake, 20 MB/s | p99 of relaying, ms | CPU ms for 8 MB |
+| --- | --- | --- |
+| one shard and eight send threads | 5.0, 6.5 | 386, 379 |
+| four shards that send alone (earlier, release build) | 20, 24, 25 | 318, 300, 314 |
+| eight shards with the backlog | 5.8, 6.7, 7.1, 7.1, 6.1, and 14.5 in the first run | 424, 436, 473, 534 under `perf`, 466, 479 |
+| the same with an arena for each thread | 5.8 | 423 |
+
+So the tail is about that of the send threads, for a tenth to a quarter more processor time. In the profile, packing and the peers' lines take 17% of the shards' time: eight cores now write those lines, where one did.
+The backlog itself takes under 5%. Arenas cost 45 MB there, and 14 MB at the median node, so a cluster with slow blocks still has one.
+
+### Floods
+
+A flood can carry any class, so it could be aimed at one shard. In a flood the kernel therefore stops steering, and all shards read the first socket, through the old filter.
+Steering at random would avoid that socket's lock, but a shard that waits for a core would then lose its share. It was not built, since one socket also serves where steering is refused.
+
+Three senders sent a transport forged or recorded shreds in GSO batches for 7 s, while it took blocks of 2 MB. These are the thousands of datagrams a second that it read.
+
+| cores, and flood | two readers | shards, old filter | shards, heads first |
+| --- | --- | --- | --- |
+| 4; 3 million forged | 520 | 672 | **3,009,** none dropped |
+| 4; 3 million recorded | 465 | 499 | **2,946,** 2% dropped |
+| 2; 1.5 million forged | 757 | 660 | **1,505,** none dropped |
+
+The packet thread alone read 986,000 a second without needing half a core, which was more than either filter. The filter dated from before the head had a tag, and hashed every shred first. It now hashes only what seems new.
+Without GSO the kernel's cost for each datagram will lower all these figures; that was not measured.
+
+### No source ports
+
+Each class had left from a port of its own, so that a receiver's GRO could not join classes ([2381](bugs/2381-a-firewall-of-listed-ports.md)). Falling back by measurement would have needed a check for each peer and port.
+So I first measured what the ports gain, in their best case: four nodes of 8 shards each, blocks of 8 MB, and veth devices whose GRO waits 100 µs.
+
+| `sets_per_tree` | CPU ms for a block at a node: with ports; without | datagrams at the wrong shard without |
+| --- | --- | --- |
+| 16 | 167; 164 | 0.05% |
+| 1 | 197; 194 | 0.15% |
+
+A train ends with a shorter datagram or a pause, and either ends a batch. What is joined all the same is copied to the right shard's tray. No real network card was tried, and one flow now uses one of its queues.
+
+### Strays
+
+For a round trip after a node has widened, its peers put all sets in class 0. I took that for harmless, since a stray costs no more than a shred did before. To check, I had the benchmark's peers never learn the width.
+
+| median node, 8 cores | peers know the width | all strays go through the core | the reader passes them on unopened |
+| --- | --- | --- | --- |
+| 80 MB/s: CPU ms for 8 MB; p99 of relaying, ms | 87, 94; 6.2, 8.5 | 141; 30 | 113; 6.5 |
+| 200 MB/s | 97, 115; 17, 18 | **45 of 101 blocks lost** | 108; 21 |
+
+So widening made a node slower just when it was short of time. A reader now looks at the first shred of each run, and at every shred of a sender that has strayed.
+After narrowing, peers would have gone on cutting their runs by class until they had another reason to probe. The node now asks 64 of them a second to.
+
+### Checks
+
+- The search runs a third of its seeds with shards, and half of those now swing between one and several every 30 or 500 ms. In 345 seeds no run with shards failed. The fuzzer's shards swing too.
+- Of the 132 hostile tests, three failed with shards. One was a true gap: each shard had its part of a slot's quick searches for garblers, so the first batch got too few and later ones too many. They now share one count.
+  One counted the copy that stepping makes, and one allowed no tick. CI now runs all of them, and the real nodes' tests, with shards.
+- With `NET_SWING=50` one more fails, since a parked packet's second of waiting begins anew with each change. A real node changes twice in 10 s at most.
+- `shard_swing_ms` swings real processes too, and CI runs `demo` with it.
+
+### What is left
+
+- The simulator still charges all shards to one thread, with the readers' and senders' old relief. So it understates what a node with many cores carries.
+- A hook for an adversary has none for shards, so a cheating node has one shard, or is slow with several.
+- Small blocks in lanes get shorter runs with shards, so a node near the limit pays two fifths more for up to 10 s after a burst.
