@@ -159,9 +159,12 @@ impl Trays {
         }
         let (mut own, mut others) = (Vec::with_capacity(inbox.len()), Vec::new());
         for (nth, (ends, datagram)) in inbox.with_ends().enumerate() {
+            let verdict = verdicts.as_ref().map_or(Verdict::PASS, |it| it[nth]);
+            // What may be a flood's is not worth a look, and is not to take room in every tray.
+            let is_suspect = verdict.queue_limit < Verdict::PASS.queue_limit;
             let owner = match Class::of_shreds_in(datagram).zip(reader.as_mut()) {
                 None => CORE,
-                Some((class, (own, ..))) if class.shard(self.width) != *own => {
+                Some((class, (own, ..))) if is_suspect || class.shard(self.width) != *own => {
                     class.shard(self.width)
                 }
                 Some((_, (own, cluster, strays))) => {
@@ -171,8 +174,7 @@ impl Trays {
             match &verdicts {
                 None if reader.as_ref().is_some_and(|it| it.0 == owner) => own.push(datagram),
                 _ if owner == CORE && is_taken(ends, datagram) => {}
-                None => others.push((owner, Verdict::PASS, ends, datagram)),
-                Some(verdicts) => others.push((owner, verdicts[nth], ends, datagram)),
+                _ => others.push((owner, verdict, ends, datagram)),
             }
         }
         if !self.share_a_socket.load(Relaxed)
