@@ -6,8 +6,9 @@ const NUMBERS: u64 = 256;
 /// A number that is further ahead than this begins a new count, and shows no loss.
 pub(super) const LONGEST_GAP: u64 = 1 << 20;
 
-/// A longer stretch of skipped numbers gives way to a shorter one once it is this far behind.
-const SKIPPED_KEPT_FOR: u64 = 1 << 14;
+/// No more datagrams than this wait for one thread. So a longer stretch of skipped numbers is no burst, and one that is this far
+/// behind gives way to a shorter one.
+const LONGEST_BURST: u64 = 1 << 14;
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct Window {
@@ -53,7 +54,8 @@ impl Window {
             self.skipped.0 = number + 1;
             return true;
         }
-        if rise > 0 && self.end > 0 && (rise > end - start || self.end - end > SKIPPED_KEPT_FOR) {
+        let is_burst = self.end > 0 && (1..=LONGEST_BURST).contains(&rise);
+        if is_burst && (rise > end - start || self.end - end > LONGEST_BURST) {
             self.skipped = (self.end, number);
         }
         false
@@ -95,6 +97,15 @@ mod tests {
         assert_eq!([(); 2].map(|()| taken(lossy(100..3000))), [2610, 0]);
         assert_eq!(taken(Vec::from_iter((0..3000).chain(3100..3700))), 0);
         assert_eq!(taken([lossy(4000..20_000), lossy(3000..3100)].concat()), 14_400);
+    }
+
+    #[test]
+    fn numbers_far_below_a_long_leap_are_repeats_as_those_of_a_restored_process_must_be() {
+        let mut window = Window::default();
+        assert_eq!(
+            [0, 100_000, 1].map(|number| window.note(number).is_some()),
+            [true, true, false]
+        );
     }
 
     #[test]
