@@ -160,11 +160,12 @@ impl Trays {
         let (mut own, mut others) = (Vec::with_capacity(inbox.len()), Vec::new());
         for (nth, (ends, datagram)) in inbox.with_ends().enumerate() {
             let verdict = verdicts.as_ref().map_or(Verdict::PASS, |it| it[nth]);
-            // What may be a flood's is not worth a look, and is not to take room in every tray.
-            let is_suspect = verdict.queue_limit < Verdict::PASS.queue_limit;
+            // In a flood no shred is looked at, or a recording of one class would take room in every tray.
             let owner = match Class::of_shreds_in(datagram).zip(reader.as_mut()) {
                 None => CORE,
-                Some((class, (own, ..))) if is_suspect || class.shard(self.width) != *own => {
+                Some((class, (own, ..)))
+                    if verdicts.is_some() || class.shard(self.width) != *own =>
+                {
                     class.shard(self.width)
                 }
                 Some((_, (own, cluster, strays))) => {
