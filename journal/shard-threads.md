@@ -174,7 +174,7 @@ For a round trip after a node has widened, its peers put all sets in class 0. I 
 | 80 MB/s: CPU ms for 8 MB; p99 of relaying, ms | 87, 94; 6.2, 8.5 | 141; 30 | 113; 6.5 |
 | 200 MB/s | 97, 115; 17, 18 | **45 of 101 blocks lost** | 108; 21 |
 
-So widening made a node slower just when it was short of time. A reader now looks at the first shred of each run, and at every shred of a sender that has strayed.
+So widening made a node slower just when it was short of time. A reader now looks at the first shred of each run, and at every shred of a sender that has strayed. In a flood it does not, since a recording would then take room in every tray.
 After narrowing, peers would have gone on cutting their runs by class until they had another reason to probe. The node now asks 64 of them a second to.
 
 ### Checks
