@@ -8,7 +8,7 @@
 | `Publish` at a lone node, MB/s | 280 to 300 | 400 to 510 | 1,000 |
 | `small-committee`, wire bytes | about 2.0 | 1.05 at 195 MB/s; 1.7 at 512, which overloads it | 1.2 at 512, on time |
 
-The column *now* is single runs of a release build on 32 quiet cores of an AMD EPYC, but for the 1.05. That and all other figures here are from a busy machine, and mostly from optimised debug builds. No versions were timed alternately three times.
+The 1.05 is of a build without the control law, and that run too refused 2 of its 250 blocks. The column *now* is single runs of a release build on 32 quiet cores of an AMD EPYC, but for the 1.05. That and all other figures here are from a busy machine, and mostly from optimised debug builds. No versions were timed alternately three times.
 
 ## The design
 
@@ -20,7 +20,7 @@ The column *now* is single runs of a release build on 32 quiet cores of an AMD E
 | Who sends? | The core packs and numbers, and idle shards seal and send from [the shared outbox](shard-threads.md). | Handing rows to shards was planned. It would give each class a second thread that numbers it, and making and packing rows is under a tenth of the core's time. |
 | Does `Adopt` carry the set? | No. | Nothing in a shard needs its bytes. |
 
-With the jobs went the stage in which a set was away to be rebuilt, the parking of shreds during a signature check, and five constants that said when workers start.
+With the jobs went the stage in which a set was away to be rebuilt, the parking of shreds during a signature check, and the constants that said when workers start.
 
 ## What each change gave by itself
 
@@ -69,8 +69,8 @@ The write thread is busy for 11 to 13 ms, in memory mostly with fresh pages. The
 
 ## `small-committee`
 
-With lanes, relaying only trades copies between links. The old rule priced a leader's copies as if it relayed for nobody. So once a node had measured a limit it had its blocks relayed, which added work to a cluster that was short of processors.
-Now all but the largest blocks go directly whatever the link.
+With lanes, relaying only trades copies between links. The old rule priced a leader's copies as if it relayed for nobody. At 25 Gbit/s even that sends directly, but a measured limit has blocks relayed, which adds work to a cluster that is short of processors.
+Now a block of up to four fifths of the others' mean goes directly on any link, and a larger one is priced only by its excess. The gain was not measured alone on real nodes.
 
 **At 512 MB/s the cluster still collapses.** In two runs 27 and 28% of the pairs came within 1 s, leaders refused over half of their blocks, and 576,000 and 739,000 packets met full queues. Four shards from the start did not help. Two causes are likely, and neither was shown:
 
