@@ -81,6 +81,7 @@ Two thirds of the write thread is the disk's trips. No user function has over 4%
 **At 250 kB** the node widens to two shards, which take 2,270 µs of 2,840. The packet thread takes 260 and the write thread 235. At 60 kB on one thread, a quarter of the node was the kernel's sending, since a run has only three packets.
 
 **120 processes.** The packet threads take 44% of the machine, the APIs 15, the launcher 12, reads 9 and writes 7. So the harness's own reading is still a quarter. The p99 is over its aim because the beats are stretched.
+Among 30 processes on eight busy cores, with the control law, a leader took 38 ms in the median to send its block, and storing took 16 in the mean. A starved leader's pacing waits for its beat, which may be why. That is the next thing to look at.
 
 **One city.** The launcher handed each block over 1.5 ms after the time from which its wait is counted, since Tokio rounds timers up. It is now exact, so **that gain is the launcher's and not the node's.**
 Of a median of 6 ms before that, the block took 3.5 ms from the call until it was in memory elsewhere, storing took 1.0, and telling the client 0.4. The slowest tenth are all blocks of 250 kB, whose leader sends for 5.7 ms.
