@@ -155,11 +155,14 @@ impl Deadlines {
         slot: Slot,
         stored: Option<BlockInfo>,
     ) {
+        // The store may have forgotten the slot's own block just now, so only a parent before the slot shows a gap.
+        let skips_it =
+            |it: BlockInfo| it.block.slot > slot && it.parent.map(|it| it.slot) < Some(slot);
         if !forks.is_final(slot) {
             self.opened.retain(|&(_, opened)| opened != slot);
             self.opened.push_back((env.schedule().missing_at(slot), slot));
             self.settled.extend((forks.versions(slot) > 0).then_some(slot));
-        } else if forks.first_rooted_from(slot).or(stored).is_some_and(|it| it.block.slot != slot) {
+        } else if forks.first_rooted_from(slot).or(stored).is_some_and(skips_it) {
             self.report(out, forks, slot);
         }
     }
