@@ -187,6 +187,8 @@ After narrowing, peers would have gone on cutting their runs by class until they
 
 ### What is left
 
+- [2380](bugs/2380-a-sender-reorders-beyond-the-window.md) still shows in one run of five, with a few dozen repeats.
+- The fuzzer has replayed its corpus with swinging shards, and has not been run anew.
 - The simulator still charges all shards to one thread, with the readers' and senders' old relief. So it understates what a node with many cores carries.
 - A hook for an adversary has none for shards, so a cheating node has one shard, or is slow with several.
 - Small blocks in lanes get shorter runs with shards, so a node near the limit pays two fifths more for up to 10 s after a burst.

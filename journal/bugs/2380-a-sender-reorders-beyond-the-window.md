@@ -8,6 +8,6 @@
 - **Fix:** The send threads are gone. What waits to be sent keeps the order of its numbers for each peer and class, whichever thread sends it, and only messages overtake.
   That left 1,524 repeats in 9 blocks, all at the moment when a node widens: one thread then still has older datagrams of a class than another. So a receiver also remembers one stretch of numbers that were skipped at once.
   A larger window would have cost each of 2,000 lines a cache miss.
-- **What is left:** two bursts that are overtaken at the same time. With GRO on a timer and 8 shards, 0.01 to 0.04% of the datagrams were repeats, where 3 to 9% had been.
-- **Tests:** `field/sender_reorders_beyond_the_window.py` counted 45,000 to 58,000 repeats in 27 blocks of 6 MB, and now none. `of_older_numbers_only_a_burst_that_was_overtaken_as_a_whole_is_taken_and_only_once`,
+- **Still open,** but much rarer. The rest was not traced; two bursts that are overtaken at once would explain it, and so would strays, which several shards open. With GRO on a timer and 8 shards, 0.01 to 0.04% of the datagrams were repeats, where 3 to 9% had been.
+- **Tests:** `field/sender_reorders_beyond_the_window.py` counted 45,000 to 58,000 repeats in 27 blocks of 6 MB, and now 0, 0, 0, 61 and 0 in 11 to 15 blocks, on a machine whose load was about 90. `of_older_numbers_only_a_burst_that_was_overtaken_as_a_whole_is_taken_and_only_once`,
   and `threads_that_help_are_woken_and_each_peer_gets_every_datagram_once_and_in_order`.
