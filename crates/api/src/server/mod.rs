@@ -9,6 +9,7 @@ mod admission;
 mod connections;
 mod credentials;
 mod events;
+mod fetched;
 mod listen;
 mod messages;
 mod metrics;

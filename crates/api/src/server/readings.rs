@@ -19,6 +19,7 @@ use tonic::{Extensions, Status};
 use super::admission::connection_of;
 use super::connections::{ConnectionId, Held};
 use super::events::block_parts;
+use super::fetched::Fetched;
 use crate::proto::{BlockPart, GetBlockResponse};
 
 /// The places that a listener's connections share. Further calls wait for one.
@@ -63,6 +64,8 @@ pub(super) struct Readings {
     own: Mutex<BTreeMap<ConnectionId, Arc<Places>>>,
     ahead: Arc<Semaphore>,
     whole_bytes: Arc<Semaphore>,
+    /// What takes the place of those at a transport.
+    pub(super) fetched: Arc<Fetched>,
     /// The turns of local blocks, and those of archived ones, which may hang.
     reading_headers: [Semaphore; 2],
 }
@@ -81,6 +84,7 @@ impl Default for Readings {
             own: Mutex::default(),
             ahead: Arc::new(Semaphore::new(MAX_READING_AHEAD)),
             whole_bytes: Arc::new(Semaphore::new(MAX_WHOLE_BYTES)),
+            fetched: Arc::default(),
             reading_headers: [MAX_READING_AHEAD; 2].map(Semaphore::new),
         }
     }
