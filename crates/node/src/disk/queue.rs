@@ -81,7 +81,20 @@ impl Writes {
             }
             _ => 0..self.len().min(WRITES_AT_ONCE),
         };
-        let batch = Vec::from_iter(self.queued.drain(range).map(|it| it.0));
+        let mut batch = Vec::from_iter(self.queued.drain(range.clone()).map(|it| it.0));
+        if range.start == 0 {
+            // Nor must it wait for the many batches that a slow disk is behind.
+            let is_passed = |(write, haste): &&(Write, Haste)| {
+                *haste < Haste::AtOnce || write.set().is_some() || write.is_urgent()
+            };
+            let mut passed = self.queued.iter().take_while(is_passed).count();
+            self.queued.retain(|(write, _)| {
+                let goes = passed > 0 && write.is_urgent();
+                passed = passed.saturating_sub(1);
+                batch.extend(goes.then(|| write.clone()));
+                !goes
+            });
+        }
         self.bytes -= batch.iter().map(bytes_of).sum::<usize>();
         self.haste = self.queued.iter().map(|it| it.1).max();
         batch
@@ -271,6 +284,19 @@ mod tests {
         assert_eq!(queue.take_if_due(start + BEAT), None);
         queue.writes.push(LEAD, false);
         assert_eq!(queue.take_if_due(start + 3 * BEAT), Some(vec![ROOT, ROOT, LEAD]));
+    }
+
+    // Bug 2025.
+    #[test]
+    fn the_record_of_a_slot_is_in_the_next_batch_however_far_the_disk_is_behind() {
+        let (mut queue, start) = committing(BEAT);
+        let last = [LEAD, ROOT, Write::Instructions(<_>::default()), LEAD];
+        let writes = std::iter::repeat_n(ROOT, 3 * WRITES_AT_ONCE).chain(last.clone());
+        writes.for_each(|it| queue.writes.push(it, false));
+        let batches = Vec::from_iter(std::iter::from_fn(|| queue.take_if_due(start + 3 * BEAT)));
+        assert_eq!(batches[0].len(), WRITES_AT_ONCE + 1);
+        assert_eq!(batches[0].last(), Some(&LEAD));
+        assert_eq!(batches[3], last[1..]);
     }
 
     #[test]
