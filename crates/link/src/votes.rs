@@ -51,6 +51,9 @@ const LONG_VOTES_BURST: Duration = ms(5);
 /// The shares leave out recovery payloads, and so do not bound what waits. No vote joins a queue that has stood for this long.
 const LONGEST_WAIT: Duration = ms(1000);
 
+/// With each vote to one member, a node looks at this many others for clocks that it has yet to be told.
+const CLOCKS_LOOKED_AT: usize = 16;
+
 /// Why a vote was not sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it all")]
@@ -100,6 +103,8 @@ pub struct Votes {
     /// How far long votes have filled their half of the link.
     half_link: RateLimiter,
     link_is_free_at: Time,
+    /// The rank of the member whose clock was last looked at.
+    looked_at: usize,
     /// The driver drains this after each batch of inputs.
     received: VecDeque<ReceivedVote>,
 }
@@ -146,7 +151,25 @@ impl Votes {
             }
         }
         self.tick(env, out);
+        if to.is_some_and(|peer| peer != me) {
+            self.ask_for_clocks(env, out, to);
+        }
         Ok(())
+    }
+
+    /// A vote to a member whose clock is unknown takes a round trip longer (V2). So a node that votes to one member after
+    /// another asks the next ones for theirs beforehand.
+    fn ask_for_clocks(&mut self, env: &Env, out: &mut Outputs, sent_to: Option<ValidatorIndex>) {
+        let members = env.cluster.epoch_at(env.now).members();
+        for _ in 0..CLOCKS_LOOKED_AT.min(members.len()) {
+            self.looked_at = (self.looked_at + 1) % members.len();
+            let peer = members[self.looked_at].index;
+            if ![env.me, sent_to].contains(&Some(peer)) && !out.clocks.knows(peer) {
+                let blank = VoteBody { topic: Topic(0), is_to_all: false, bytes: Bytes::new() };
+                let message = self.seal(env, out, peer, blank);
+                out.ask_for_clock(env, peer, &message);
+            }
+        }
     }
 
     /// Takes a vote that is authentic and fresh.
@@ -212,12 +235,17 @@ impl Votes {
     }
 
     fn transmit(&self, env: &Env, out: &mut Outputs, Waiting { to, vote, .. }: Waiting) {
+        let message = self.seal(env, out, to, vote);
+        out.count(Counter::VotesSent);
+        out.send_message(env, to, &message);
+    }
+
+    fn seal(&self, env: &Env, out: &mut Outputs, to: ValidatorIndex, vote: VoteBody) -> Message {
         let nonce = out.nonce(env);
         let pair_key = out.authenticator().pair_key(to);
         let sealed = vote.seal(pair_key, &env.public_key, (self.process, nonce.0));
-        out.count(Counter::VotesSent);
         // The receiver's process is filled in as the vote leaves.
-        out.send_message(env, to, &Message::Vote(nonce, ProcessId::default(), sealed));
+        Message::Vote(nonce, ProcessId::default(), sealed)
     }
 
     /// Wipes what is kept by the index `peer`.

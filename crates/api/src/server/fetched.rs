@@ -80,7 +80,10 @@ impl Fetched {
                 let data = held.0.chunks().nth(nth).expect("an id names one block").clone();
                 let last = nth + 1 == sets;
                 let answer = Some(answer).filter(|_| !last).inspect(|it| it.keep(held));
-                Ok(Some((BlockPart { data, last, ..part }, (answer, BlockPart::default(), nth + 1))))
+                Ok(Some((
+                    BlockPart { data, last, ..part },
+                    (answer, BlockPart::default(), nth + 1),
+                )))
             }
         })
     }

@@ -195,6 +195,15 @@ impl Outputs {
         }
     }
 
+    /// Has a member tell its clock, by a `vote` that it will refuse for want of that.
+    pub(crate) fn ask_for_clock(&mut self, env: &Env, to: ValidatorIndex, vote: &Message) {
+        let body = vote.encode();
+        if self.peers.admit_unchallenged(env.now, to, &body) {
+            let body = self.clocks.leave_to_ask(env, to, body);
+            self.seal_as_it_is(env, to, body, false);
+        }
+    }
+
     /// Sends a probe, and returns its nonce.
     pub fn probe(&mut self, env: &Env, to: ValidatorIndex, report_for: Option<Slot>) -> Nonce {
         let nonce = self.nonce(env);

@@ -25,6 +25,8 @@ use crate::wire::packet::Body;
 /// A `Clock` is taken for this long after the message that drew it, and for so many of the latest messages.
 pub(crate) const LONGEST_ROUND_TRIP: Duration = ms(5000);
 const MAX_UNANSWERED: usize = 8192;
+/// Only the type, the nonce and the process are kept of a vote that is never sent again.
+const FINAL_BYTES: usize = 1 + 8 + 8;
 
 /// The clocks that peers have told: at most one for each validator and guest.
 #[derive(Clone, Default)]
@@ -61,13 +63,27 @@ impl PeerClocks {
     /// Converts the nonce of a probe, a request, a vote or a `Follow`. Any other body stays as it is.
     #[inline]
     pub(crate) fn leave(&mut self, env: &Env, to: ValidatorIndex, body: Body) -> Body {
+        self.leave_as(env, to, body, false)
+    }
+
+    /// The same for a vote that only asks for the clock of a peer that has not told it. It is neither taken nor sent again.
+    pub(crate) fn leave_to_ask(&mut self, env: &Env, to: ValidatorIndex, vote: Body) -> Body {
+        assert!(!self.knows(to), "V2: the vote would be delivered");
+        self.leave_as(env, to, vote, true)
+    }
+
+    pub(crate) fn knows(&self, peer: ValidatorIndex) -> bool {
+        self.clocks.0.contains_key(&peer)
+    }
+
+    #[inline]
+    fn leave_as(&mut self, env: &Env, to: ValidatorIndex, body: Body, only_asks: bool) -> Body {
         let Body::Message(bytes) = &body else { return body };
         let Some(own) = Message::asking_nonce(bytes) else { return body };
         let nonce = self.convert(env, to, own);
-        // Only the type, the nonce and the process are needed of a vote that is never sent again, and it may be long.
-        let is_final = body.is_vote() && !nonce.is_wall_time();
+        let is_final = only_asks || (body.is_vote() && !nonce.is_wall_time());
         let kept =
-            if is_final { Bytes::copy_from_slice(&bytes[..1 + 8 + 8]) } else { bytes.clone() };
+            if is_final { Bytes::copy_from_slice(&bytes[..FINAL_BYTES]) } else { bytes.clone() };
         self.unanswered.insert((to, nonce), kept);
         self.sent[usize::from(body.is_vote())].push_back((env.now, (to, nonce)));
         self.sweep(env.now);
@@ -112,7 +128,7 @@ impl PeerClocks {
         let own = Message::asking_nonce(&bytes)?;
         self.set_clock(env, from, (own, refused), reading);
         let again = Message::with_nonce(&bytes, self.convert(env, from, own), self.process(from));
-        (!again.is_vote() || refused.is_wall_time()).then_some(again)
+        (!again.is_vote() || bytes.len() > FINAL_BYTES).then_some(again)
     }
 
     fn set_clock(

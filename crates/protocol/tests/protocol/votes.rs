@@ -68,6 +68,19 @@ fn a_vote_reaches_one_member_or_all_the_others_on_either_schedule() {
     }
 }
 
+// Bug 2021.
+#[test]
+fn after_a_vote_to_one_member_the_first_to_another_is_sent_only_once() {
+    let mut net = running(file([1, 1, 1]));
+    recorded_vote(&mut net, b"first");
+    assert_eq!(received(&mut net, 2), []);
+    net.record();
+    send(&mut net, 1, Some(2), b"second").unwrap();
+    net.run(100);
+    assert_eq!(received(&mut net, 2), [vote_of(1, b"second")]);
+    assert_eq!(net.recorded().into_iter().filter(is_vote).count(), 1);
+}
+
 #[test]
 fn a_vote_is_refused_if_it_is_too_long_or_either_end_is_no_member() {
     let mut net = running(file([1, 1]));
