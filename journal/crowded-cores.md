@@ -85,3 +85,8 @@ Among 30 processes on eight busy cores, with the control law, a leader took 38 m
 
 **One city.** The launcher handed each block over 1.5 ms after the time from which its wait is counted, since Tokio rounds timers up. It is now exact, so **that gain is the launcher's and not the node's.**
 Of a median of 6 ms before that, the block took 3.5 ms from the call until it was in memory elsewhere, storing took 1.0, and telling the client 0.4. The slowest tenth are all blocks of 250 kB, whose leader sends for 5.7 ms.
+
+## Not measured
+
+- **`thousand` with 1 MB** collapsed in one run of 25 slots at `f895d805`, and was not run again. Its beat is short, so nothing here applies to it. The run's profile was taken too late to show the cause.
+- The tables were measured before the control law and the shards' long beat. So 250 kB has no figure with both that beat and large sockets.
