@@ -37,6 +37,8 @@ const SLOTS_TO_WAIT: u32 = 5;
 const SLACK: f64 = 1.05;
 /// A long block goes at this many times its pace for this long. Links that have not mended can just queue that.
 const PROBE: (f64, Duration) = (1.5, ms(250));
+/// If nothing at all has queued by then, its pace goes on to double in this time.
+const PROBE_DOUBLES_IN: Duration = ms(170);
 
 /// A review looks at every member several times. With this long between two for each, it takes under 1% of a core.
 const REVIEW_FOR_A_MEMBER: Duration = Duration::from_micros(20);
@@ -47,6 +49,14 @@ enum Stage {
     WaitingSince(Time),
     /// Since when, and the bytes that fitted a slot then.
     PassedOver(Time, usize),
+}
+
+#[derive(Clone, Copy)]
+enum Probe {
+    Unbegun,
+    DueAt(Time),
+    Since(Time),
+    Over,
 }
 
 pub(super) struct Admission {
@@ -60,8 +70,7 @@ pub(super) struct Admission {
     /// When those are next brought up to date.
     pub(super) review_at: Time,
     stage: Stage,
-    /// When its probe begins; [`Time::NEVER`] until the block has.
-    probe_at: Time,
+    probe: Probe,
 }
 
 impl Admission {
@@ -74,7 +83,7 @@ impl Admission {
             part_of_pace: 1.0,
             review_at: env.now,
             stage: Stage::Unasked,
-            probe_at: Time::NEVER,
+            probe: Probe::Unbegun,
         }
     }
 
@@ -107,8 +116,8 @@ impl Admission {
         self.review_at = env.now + REVIEW_PERIOD.max(REVIEW_FOR_A_MEMBER * members);
         self.links = Links::new(env, out, env.now, self.slot);
         self.links.divide(env, shares);
-        self.fitting =
-            Shares::fitting(env, shares.level().min(self.links.led) * shares.steadying().max(1.0));
+        let advice = shares.advice(self.links.of_a_lane(env));
+        self.fitting = Shares::fitting(env, shares.level().min(self.links.led).max(advice));
         self.part_of_pace = shares.part_of_pace(env, self.slot, self.outlook.likely_bytes);
         let boost = self.probe(env, out, first_wave);
         first_wave.set_pace(
@@ -119,19 +128,33 @@ impl Admission {
         );
     }
 
-    /// How many times its pace the block leaves at. A long one goes faster for a while, or until this node feels any
-    /// strain. That shows mended links within a block, and adds no byte to the stream.
+    /// How many times its pace the block leaves at. A long one goes faster, until this node sees datagrams
+    /// queue. That shows mended links within a block, and adds no byte to the stream.
     fn probe(&mut self, env: &Env, out: &Outputs, first_wave: &FirstWave) -> f64 {
         let (boost, length) = PROBE;
-        if self.probe_at == Time::NEVER && first_wave.is_sending() {
-            // By then the block before has left.
-            self.probe_at = env.now + length;
-        } else if env.now >= self.probe_at && !out.law.is_clear() {
-            self.probe_at = Time(0);
-        }
         let takes = self.outlook.likely_bytes as f64 / (self.links.capacity * self.part_of_pace);
-        let is_due = env.now >= self.probe_at && env.now - self.probe_at <= length;
-        if is_due && takes > 2.0 * length.as_secs_f64() { boost } else { 1.0 }
+        self.probe = match self.probe {
+            // By then the block before has left.
+            Probe::Unbegun if first_wave.is_sending() => Probe::DueAt(env.now + length),
+            Probe::DueAt(at)
+                if env.now >= at && out.law.is_clear() && takes > 2.0 * length.as_secs_f64() =>
+            {
+                Probe::Since(env.now)
+            }
+            Probe::Since(at)
+                if !out.law.is_clear() || (env.now > at + length && !out.law.is_calm()) =>
+            {
+                Probe::Over
+            }
+            other => other,
+        };
+        match self.probe {
+            Probe::Since(at) => {
+                let beyond = (env.now - (at + length)).min(2 * length);
+                boost * beyond.div_duration_f64(PROBE_DOUBLES_IN).exp2()
+            }
+            _ => 1.0,
+        }
     }
 
     /// Whether the block is likely to be larger than what its lane carries in a slot.

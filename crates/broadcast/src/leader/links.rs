@@ -33,7 +33,7 @@ pub(crate) struct Links {
     pub(super) reported: Vec<RateCode>,
     /// What this node and the median member have measured, if that is below the declared common link.
     pub(super) own: Option<Rate>,
-    pub(crate) median: Option<Rate>,
+    pub(super) median: Option<Rate>,
     /// What an ordinary member carries.
     pub(super) common: Rate,
     /// The pace at which it may be sent whole shreds beside the running slot's first wave.
@@ -97,7 +97,7 @@ impl Links {
     fn of(env: &Env, slot: Slot, loss: f64, own: Option<Rate>, median: Option<Rate>) -> Self {
         let common = median.unwrap_or_else(|| pace::common_link(&env.cluster, slot));
         let shreds_per_second = |link: Rate, bytes: usize| link.0 as f64 / (8 * bytes) as f64;
-        // A measurement grows until a queue shows, so it is a little too high on average. Relays need room for recovery too.
+        // A measurement grows until a queue shows, so it is a little too high on average.
         let led = own.map(|it| it.times(USABLE_SHARE));
         // Among few members each has fewer copies to send.
         let usable = || USABLE_SHARE * links_per_copy(env, slot).clamp(1.0, EVEN_DUTY);
@@ -176,7 +176,7 @@ impl Links {
         // Other leaders' blocks do not wait for this node's link.
         let led = if shares.is_leading(env) { self.led } else { f64::INFINITY };
         let most_led = led * env.lanes().count() as f64;
-        shares.review(env, self.relayed.min(most_led), self.median.is_some());
+        shares.review(env, (self.relayed.min(most_led), self.of_a_lane(env)), self.median);
     }
 
     /// The bytes of blocks a second that each lane of this node can count on, however busy the other lanes are.

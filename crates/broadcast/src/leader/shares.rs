@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use kestrel_link::io::env::Env;
+use kestrel_link::rate_limiter::Rate;
 use kestrel_link::time::{Time, ms};
 use kestrel_shred::{Header, PAYLOAD_BYTES, Slot};
 
@@ -36,9 +37,11 @@ const ROOM_TO_GROW: f64 = 1.25;
 const DOUBLING_TIME: Duration = ms(700);
 
 /// A grant probes and backs off every few seconds, but a client sizes its blocks for longer. So clients are told the mean
-/// of about this time, as far as that is within this factor of the capacity.
+/// of about this time, as far as that is no more than these factors below and above the present figure.
 const STEADYING_TIME: Duration = ms(3000);
-const STEADIED: f64 = 1.4;
+const STEADIED: (f64, f64) = (1.7, 2.0);
+/// What the members carry is about this many times their first grants, which leave room to drain the queues.
+const FIRST_DIP: f64 = 1.2;
 
 /// A lane's latest block.
 #[derive(Clone, Copy, Default)]
@@ -80,30 +83,37 @@ pub struct Shares {
     /// The bytes a second that the network carries, and that one lane may take.
     capacity: f64,
     level: f64,
-    /// The capacity without its wavering.
+    /// What this node can count on in a lane, without its wavering.
     steady: f64,
     /// Whether a grant sets the capacity. Otherwise the carriers' budgets divide the links, and any lane may take all.
-    pub(crate) is_divided: bool,
+    is_divided: bool,
+    /// That grant.
+    pub(crate) median: Option<Rate>,
     /// The bytes that a lane could have sent at the level until `reviewed_at`.
     served: f64,
     reviewed_at: Time,
 }
 
 impl Shares {
-    /// Takes the `capacity` that holds from now on, and whether that `is_measured`.
-    pub(crate) fn review(&mut self, env: &Env, capacity: f64, is_measured: bool) {
+    /// Takes the `capacity` that holds from now on, what this node can count on in a lane, and the `median` grant if that sets it.
+    pub(crate) fn review(
+        &mut self,
+        env: &Env,
+        (capacity, of_a_lane): (f64, f64),
+        median: Option<Rate>,
+    ) {
+        self.median = median;
+        let is_measured = median.is_some();
         let passed = (env.now - self.reviewed_at).min(SEND_BY);
         (self.served, self.reviewed_at) = (self.served(env.now), env.now);
         self.accounts.resize(env.lanes().count(), Account::default());
         let lent = if self.is_divided { self.level / self.capacity } else { 0.0 };
         let most = lent * passed.div_duration_f64(DOUBLING_TIME).exp2();
-        let steady =
-            capacity + (self.steady - capacity) * (-passed.div_duration_f64(STEADYING_TIME)).exp();
-        let is_wavering = is_measured && self.is_divided;
-        self.steady = if is_wavering {
-            steady.clamp(capacity / STEADIED, capacity * STEADIED)
-        } else {
-            capacity
+        let kept = (-passed.div_duration_f64(STEADYING_TIME)).exp();
+        self.steady = of_a_lane + (self.steady - of_a_lane) * kept;
+        self.steady = match (self.is_divided, is_measured) {
+            (false, true) => of_a_lane * FIRST_DIP,
+            _ => self.advice(of_a_lane),
         };
         (self.capacity, self.is_divided) = (capacity.max(1.0), is_measured);
         let fair = 1.0 / self.accounts.len() as f64;
@@ -222,9 +232,12 @@ impl Shares {
             .min(LONGEST_BATCH + time_for(env.cluster.settings().coding.set_bytes() as f64))
     }
 
-    /// How many times the capacity clients are told.
-    pub(crate) fn steadying(&self) -> f64 {
-        if self.is_divided { self.steady / self.capacity } else { 1.0 }
+    /// The bytes a second that clients are told, if the grants leave so much `of_a_lane` just now.
+    pub(crate) fn advice(&self, of_a_lane: f64) -> f64 {
+        match self.is_divided {
+            true => self.steady.clamp(of_a_lane / STEADIED.0, of_a_lane * STEADIED.1),
+            false => of_a_lane,
+        }
     }
 
     /// The bytes a second that one lane may take.

@@ -94,7 +94,7 @@ fn nothing_is_sent_of_a_block_that_is_refused_for_want_of_capacity() {
 #[test]
 fn blocks_that_the_network_cannot_carry_are_refused_before_any_of_them_is_sent() {
     // A microsecond more of jitter makes another run.
-    for run in 0..60 {
+    let check = |run| {
         let mut net = overstated();
         net.jitter_micros += run;
         let failures = failures_under_overload(net);
@@ -104,7 +104,10 @@ fn blocks_that_the_network_cannot_carry_are_refused_before_any_of_them_is_sent()
             are_refused && (9..=13).contains(&failures.len()),
             "leaders spoiled each other's blocks in run {run}: {failures:?}"
         );
-    }
+    };
+    std::thread::scope(|scope| {
+        (0..6).for_each(|first| _ = scope.spawn(move || (first..60).step_by(6).for_each(check)));
+    });
 }
 
 #[test]

@@ -39,6 +39,8 @@ const NOTICE_TIME: Duration = ms(400);
 const CORRECTION: (f64, f64) = (0.9, 1.3);
 /// One reading can be far out. With a queue of under so many seconds, a cut keeps this much of the last, less any loss.
 const STEADINESS: (f64, f64) = (0.15, 0.9);
+/// A full network brings a node at least this much of what the node has handled either way.
+const LEAST_RECEIVED: f64 = 0.7;
 /// A grant is dropped once the node has not been full for this long.
 pub(super) const GRANT_LIFETIME: Duration = ms(20_000);
 /// Loss is the paths' own if, after this long, this part of the traffic has not raised the handled share by this factor.
@@ -99,6 +101,8 @@ struct Trial {
 pub(super) struct Control {
     pub state: State,
     pub is_queued: bool,
+    /// Whether nothing at all was delayed or lost.
+    pub is_calm: bool,
     /// Whether this node or the network is known to be full, so that a small queue counts.
     pub is_wary: bool,
     /// The most that the paths may be losing by themselves.
@@ -116,8 +120,11 @@ pub(super) struct Control {
     trial: Option<Trial>,
     short_until: Time,
     clear_periods: usize,
-    /// The most that has arrived while the node was full, since its grant began.
+    /// The most that has arrived since its grant began, and had when it was last full.
+    most_received: Rate,
     most_while_full: Rate,
+    /// The highest median grant of the latest run of full periods.
+    median_while_full: Option<Rate>,
 }
 
 impl Control {
@@ -137,7 +144,9 @@ impl Control {
         let is_suffering = self.signs.fears_bursts(now)
             && now < self.short_until
             && self.most_expected_loss < PROMISED_LOSS;
-        self.is_wary = self.grant.is_some() || given.is_network_full || is_suffering;
+        self.is_wary = self.grant.is_some() || given.median.is_some() || is_suffering;
+        let earlier = self.grant.map_or(period.most_received, |_| self.most_received);
+        self.most_received = earlier.max(period.just_received);
         let ways = self.ways(period);
         let ways = || ways.into_iter().flatten();
         let queue = ways().map(|it| it.reading.queue).fold(0.0, f64::max);
@@ -160,6 +169,9 @@ impl Control {
         self.losing_periods = if is_lossy { self.losing_periods + losing } else { 0 };
         self.trial.take_if(|_| !is_lossy);
         self.is_queued = queue > longest;
+        self.is_calm = ways().all(|it| {
+            it.reading.delay < NO_DELAY && !loses_over(&it.reading, self.path_loss() - LOSS_MARGIN)
+        });
 
         let is_full = |Way { reading, offered, .. }: &Way| {
             let is_growing = reading.queue > longest && reading.growth > 0.0;
@@ -169,17 +181,17 @@ impl Control {
                 && self.losing_periods > 1;
             (is_growing || is_losing) && *offered >= least
         };
-        let is_calm = ways().all(|it| {
-            it.reading.delay < NO_DELAY && !loses_over(&it.reading, self.path_loss() - LOSS_MARGIN)
-        });
         let is_strained = queue > longest * STRAINING_PART
-            || (given.are_sets_short && !is_calm)
+            || (given.are_sets_short && !self.is_calm)
             || ways().any(|it| loses_over(&it.reading, self.path_loss()));
         self.state = match ways().filter(is_full).max_by_key(|it| it.offered.times(it.passed)) {
             Some(way) if self.is_loss_the_paths(now, &way) => State::Strained,
             Some(way) => {
-                let earlier = self.grant.map_or(Rate(0), |_| self.most_while_full);
-                self.most_while_full = earlier.max(period.most_received).max(period.just_received);
+                // A node that is full of its own block receives little meanwhile.
+                let handled = way.offered.times(way.passed * LEAST_RECEIVED);
+                self.most_while_full = self.most_received.max(handled);
+                self.median_while_full =
+                    given.median.max(self.median_while_full.filter(|_| self.state == State::Full));
                 self.cut(now, &way, queue, least);
                 State::Full
             }
@@ -192,15 +204,15 @@ impl Control {
         let is_harmed = now < self.short_until
             && period.inward.is_some_and(|it| loses_over(&it, PROMISED_LOSS));
         self.signs.note(now, period, given, self.state == State::Full || is_harmed);
-        self.grow(period, given, is_calm);
+        self.grow(period, given);
         if let Some(reading) = period.inward {
             self.follow_loss(1.0 - reading.share, given);
         }
         self.grant.take_if(|it| now > it.cut_at + GRANT_LIFETIME || it.rate() >= given.declared);
     }
 
-    /// Lets the grant grow if the period was clear. It `is_calm` if nothing at all was delayed or lost.
-    fn grow(&mut self, period: &Period, given: &Circumstances, is_calm: bool) {
+    /// Lets the grant grow if the period was clear.
+    fn grow(&mut self, period: &Period, given: &Circumstances) {
         self.clear_periods = if self.state == State::Clear { self.clear_periods + 1 } else { 0 };
         let proved =
             if self.clear_periods >= LONGEST_WINDOW { period.sent_earlier } else { Rate(0) };
@@ -209,7 +221,11 @@ impl Control {
             let load = Load {
                 traffic: offered.max(period.most_sent),
                 proved: proved.max(period.received),
-                beyond_limit: if is_calm {
+                median_rise: given
+                    .median
+                    .zip(self.median_while_full)
+                    .map_or(0.0, |(now, then)| now.0 as f64 / then.0 as f64),
+                beyond_limit: if self.is_calm {
                     period.just_received.0 as f64 / self.most_while_full.0 as f64
                 } else {
                     0.0

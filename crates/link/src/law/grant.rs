@@ -40,6 +40,8 @@ pub(super) struct Load {
     pub proved: Rate,
     /// What has arrived without any delay, as a multiple of the most that ever did while the node was full.
     pub beyond_limit: f64,
+    /// The median grant, as a multiple of what it was then.
+    pub median_rise: f64,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -101,12 +103,17 @@ impl Grant {
         if load.proved > self.rate().max(self.carried).times(DISPROOF.0) {
             self.mended_by =
                 Some(self.mended_by.unwrap_or(1.0) * DISPROOF.1 * load.proved.0 as f64 / rate);
-        } else if rate > self.carried.0 as f64 * MENDED.0 || load.beyond_limit > MENDED.1 {
+        } else if rate > self.carried.0 as f64 * MENDED.0
+            || load.median_rise > MENDED.0
+            || load.beyond_limit > MENDED.1
+        {
             self.mended_by.get_or_insert(1.0);
         }
         let used = load.traffic.0 as f64 / self.rate().max(self.carried).0 as f64;
         self.usual_use =
             (self.usual_use - USE_FADES_BY).max(used).clamp(USE_OF_A_GRANT.0, USE_OF_A_GRANT.1);
+        // A leader may want more of its own link than the lanes do of the network.
+        let is_all_wanted = is_all_wanted || (self.has_mended() && used > USE_OF_A_GRANT.0);
         let needed = load.traffic.times(if is_all_wanted { 1.0 / self.usual_use } else { 1.0 });
         let (grown, headroom) = match self.mended_by.filter(|_| is_all_wanted) {
             Some(by) => {

@@ -70,8 +70,8 @@ pub struct Circumstances {
     pub are_sets_short: bool,
     /// Whether the lanes want all that is granted.
     pub is_all_wanted: bool,
-    /// Whether members with most of the stake have grants.
-    pub is_network_full: bool,
+    /// The median grant, if members with most of the stake have one.
+    pub median: Option<Rate>,
     /// The share of the probes that a hop loses, if that is known.
     pub probes_loss: Option<f64>,
     pub slot_len: Duration,
@@ -337,6 +337,11 @@ impl Law {
     /// Whether the latest period showed no strain.
     pub fn is_clear(&self) -> bool {
         self.control.state == State::Clear
+    }
+
+    /// Whether it showed no delay or loss at all.
+    pub fn is_calm(&self) -> bool {
+        self.control.is_calm
     }
 
     /// Whether the node is at its limit now, and so must draw no more traffic.

@@ -105,7 +105,7 @@ impl Rig {
         let given = Circumstances {
             are_sets_short: world.are_sets_short || dropped > 0.2 * offered,
             is_all_wanted: offered < world.offered_mbit,
-            is_network_full: false,
+            median: None,
             probes_loss: None,
             slot_len: PERIOD,
             declared: Rate::mbit(1000),

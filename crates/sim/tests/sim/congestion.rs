@@ -34,6 +34,21 @@ fn run_halved(text: &str, changes: &[&str]) -> Record {
     run(text, &[&halved, changes].concat())
 }
 
+/// The record of each `(overload, seed)` of links that cannot carry the stream. A few run at once.
+fn overloads(runs: &[(f64, u64)]) -> impl Iterator<Item = ((f64, u64), Record)> {
+    // The stream of 10 MB/s needs links of 195 Mbit/s, if those are declared truly.
+    let run = |(overload, seed): (f64, u64)| {
+        let link = format!("network.link_mbit={:.0}", 195.0 / overload);
+        run_halved(OVERSTATED, &[&link, "slots=60", "settle_s=4", &format!("seed={seed}")])
+    };
+    runs.chunks(4).flat_map(move |runs| {
+        std::thread::scope(|scope| {
+            let begun = Vec::from_iter(runs.iter().map(|&it| (it, scope.spawn(move || run(it)))));
+            Vec::from_iter(begun.into_iter().map(|(it, run)| (it, run.join().unwrap())))
+        })
+    })
+}
+
 fn is_on_time_once_settled(report: &Report) -> bool {
     let mut settled = report.per_block.iter().filter(|it| it.height >= SETTLED);
     settled.all(|it| it.on_time >= 0.99 && it.within_1s_of_last_byte >= 0.99)
@@ -61,11 +76,8 @@ fn blocks_are_on_time_under_a_limit_on_packets_that_nobody_declared() {
 #[test]
 #[should_panic(expected = "of 2500000 bytes a second")]
 fn an_overloaded_network_delivers_most_of_what_it_carries_and_says_how_much_that_is() {
-    // The stream of 10 MB/s needs links of 195 Mbit/s, if those are declared truly.
-    for (overload, seed) in [(1.25, 1)].into_iter().chain((1..=10).map(|seed| (4.0, seed))) {
-        let link = format!("network.link_mbit={:.0}", 195.0 / overload);
-        let seed = format!("seed={seed}");
-        let record = run_halved(OVERSTATED, &[&link, "slots=60", "settle_s=4", &seed]);
+    let runs = Vec::from_iter([(1.25, 1)].into_iter().chain((1..=10).map(|seed| (4.0, seed))));
+    for ((overload, _), record) in overloads(&runs) {
         let span = record.script.time_of(SETTLED as f64)..record.script.time_of(60.0);
         let (mut bytes, mut told) = (0, Vec::new());
         for entry in record.parts[0].entries.iter().filter(|entry| span.contains(&entry.at)) {
@@ -91,10 +103,7 @@ fn an_overloaded_network_delivers_most_of_what_it_carries_and_says_how_much_that
 #[test]
 #[should_panic(expected = "is over 30% out")]
 fn every_figure_for_the_capacity_of_an_overloaded_network_is_near_the_truth() {
-    for seed in 5..35 {
-        let seed = format!("seed={seed}");
-        let record =
-            run_halved(OVERSTATED, &["network.link_mbit=49", "slots=60", "settle_s=4", &seed]);
+    for ((_, seed), record) in overloads(&Vec::from_iter((5..35).map(|seed| (4.0, seed)))) {
         let settled = record.script.time_of(SETTLED as f64);
         for entry in record.parts[0].entries.iter().filter(|it| it.at >= settled) {
             if let RecordEvent::Capacity { bytes_per_second: told } = entry.event {

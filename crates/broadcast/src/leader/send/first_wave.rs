@@ -217,6 +217,15 @@ impl FirstWave {
             .div_f64(part)
             .max(own)
             .min(SEND_BY * 3 / 4 / shreds.max(1) as u32);
+        // One that was begun late has less time than that.
+        let sent = self.sets.iter().filter(|set| set.sent_at < Time::NEVER).count();
+        let unsent = shreds.saturating_sub(sent * self.wave.routes.shreds_per_set()).max(1);
+        let time_left = env.schedule().end(self.slot) + SEND_BY - env.now;
+        let measured = if self.sets.is_empty() {
+            measured
+        } else {
+            measured.min(time_left * 2 / 3 / unsent as u32)
+        };
         let declared = time_per_shred(&Links::declared(env, self.slot, self.loss));
         self.wave.time_per_shred = measured.div_f64(boost).max(declared);
         self.wave.is_even = links.is_limited();
