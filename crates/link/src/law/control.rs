@@ -291,7 +291,8 @@ impl Control {
 
     /// Whether the loss has stayed although far less is offered. If so, the cuts that it led to are taken back.
     fn is_loss_the_paths(&mut self, now: Time, way: &Way) -> bool {
-        if self.lossy_periods == 0 || self.is_queued || way.reading.growth > FIRST_QUEUE {
+        let is_delayed = way.reading.growth > FIRST_QUEUE || way.reading.delay > LONG_QUEUE;
+        if self.lossy_periods == 0 || self.is_queued || is_delayed {
             return false;
         }
         let (offered, share) = (way.offered, way.reading.share);

@@ -101,6 +101,15 @@ impl Rig {
                 true => self.law.note_receipt(self.now, peer, (&receipt, lag), &Counts::default()),
                 false => self.law.inward.note(self.now, peer, sample),
             }
+            if world.is_outward {
+                // The receipts themselves arrive, which shows that the paths lose nothing.
+                let sent = (self.now - Time(0)).as_millis() as u32;
+                self.law.inward.note(
+                    self.now,
+                    peer,
+                    Sample { sent, handled: sent, lag: 0, process: 0 },
+                );
+            }
         }
         let given = Circumstances {
             are_sets_short: world.are_sets_short || dropped > 0.2 * offered,
@@ -169,12 +178,15 @@ fn a_stall_is_no_limit_and_lowers_none() {
 #[test]
 fn a_node_that_never_catches_up_grants_what_it_reads_and_says_why() {
     for (backlog, part) in [(ms(0), Bottleneck::Link), (ms(900), Bottleneck::Processor)] {
-        let (mut rig, world) = (Rig::warmed(), World { link_mbit: 4.0, is_heeded: false, ..CALM });
+        let (mut rig, world) = (
+            Rig::warmed(),
+            World { offered_mbit: 300.0, link_mbit: 40.0, is_heeded: false, ..CALM },
+        );
         rig.law.note_backlog(backlog);
         rig.run(world, 10);
         assert!(!rig.law.is_overloaded(rig.now), "leaders have not had the time to follow");
         let grant = rig.run(world, 30)[29];
-        assert!(grant.is_some_and(|it| (2.0..5.0).contains(&it)), "{grant:?}");
+        assert!(grant.is_some_and(|it| (20.0..50.0).contains(&it)), "{grant:?}");
         assert!(rig.law.is_overloaded(rig.now));
         assert_eq!(rig.law.bottleneck(rig.now), Some(part));
         rig.run(World { is_heeded: false, ..CALM }, 30);
