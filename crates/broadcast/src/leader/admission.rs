@@ -189,12 +189,16 @@ impl Admission {
         // This node's own link must be free too, however many lanes it leads.
         let at_once = (self.links.led / (self.links.capacity * self.part_of_pace)).floor().max(1.0);
         let lane = env.lanes().lane_of(self.slot);
+        // A long block that waited behind another could not be seen by the lane's next leader, which would begin too.
+        let next = Slot(self.slot.0 + env.lanes().count() as u64);
+        let is_long = slot_len > 2 * NOTICED_WITHIN && bytes / 3 > self.fitting;
+        let may_wait = usize::from(!is_long || env.signer(next) == Ok(env.public_key));
         let is_busy = shared.sending.iter().filter(|&&it| it != lane).count() as f64 >= at_once
-            || shared.sending.iter().filter(|&&it| it == lane).count() > 1;
+            || shared.sending.iter().filter(|&&it| it == lane).count() > may_wait;
         let has_room = || !is_busy && shared.shares.has_room(env, self.slot, bytes);
         let may_begin = match self.stage {
             Stage::PassedOver(_, fitted) if bytes > fitted && !self.has_mended(fitted) => {
-                bytes <= self.fitting && has_room()
+                bytes <= self.fitting && (has_room() || out.law.has_mended())
             }
             _ => !self.is_over_capacity() || has_room(),
         };
