@@ -155,6 +155,7 @@ The [glossary](../docs/glossary.md) explains the terms. Older pages say *view* f
 | [the-explorers-excuses](the-explorers-excuses.md) | Do the explorer's new rules excuse a real failure? |
 | [breaking-bookings](breaking-bookings.md) | Could a slot be signed twice on real processes? |
 | [breaking-the-shard](breaking-the-shard.md) | Did the shard lose a check, a bound or an ordering? |
+| [breaking-the-law-and-the-shards](breaking-the-law-and-the-shards.md) | What broke when nodes changed width under faults, and the control law met real processes? |
 | [scripts-after-the-bookings](scripts-after-the-bookings.md) | Did the large changes break a bug's script? |
 | [breaking-forgetting-and-messages](breaking-forgetting-and-messages.md) | Do forgetting and messages keep their promises on real processes? |
 | [overload-cases](overload-cases.md) | What must a control law pass, and what do today's detectors make of those cases? |

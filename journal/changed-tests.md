@@ -282,3 +282,35 @@ The marked test of bug 740 passed, with 371 control packets a second against 338
 The same reader then read on to `86f3a5cc`. Three fault tests that passed at `706a8ff4` had become marked tests of open bugs: 2400 and 717 in `congestion`, and 2403 in `starved`.
 Their bounds stay, and two have more seeds. But the system was not fixed, and a marked test passes however bad things get, so these no longer guard against a collapse at four times the load, or against a busy node whose blocks are all late.
 The marked test of 740 has less processor time, 0.04 for 0.05, so that it still fails. Nothing keeps the old case.
+
+## The control law, and the end of workers, readers and send threads
+
+A model that wrote none of them read the changes from `f895d805` to `ad204970`. In that range no test gained a mark. Those of bugs 739, 742, 1150 and 2230 lost theirs.
+
+The law's first form was weaker in five places. Its author added each remedy before it was merged.
+
+| test | what had been lost | remedy |
+| --- | --- | --- |
+| `buffers_that_overflow_show_a_limit_…` | It demanded bug 2001, and now asserts the opposite. Nothing showed that real drops without delay are a limit. | `drops_that_the_numbers_show_are_a_limit_…`, with the old bounds |
+| `a_node_is_overloaded_once_…` | A choked node no longer halves the capacity, as O3 says, and nothing was asserted in its place. | Every other node's capacity is that of a sound network, within 2%. |
+| that of bug 1540 | The upper bound had gone. | It holds whenever the figure is called measured. |
+| the gauge's unit tests | Stalls, a node that never catches up, a limit on the way out, and liars at a new process had no successors. | Each has one among the law's. |
+| the search's overloads | It dropped every finding of timeliness, and had no floor on the bytes. | The calm must be on time, and an overload must carry twice the calm's bytes. |
+
+| other changes | verdict |
+| --- | --- |
+| false reports in receipts, `complain`, the script of 819 | As strict. The first has a third of liars besides. |
+| `coding_in_shards` | Stricter than `coding_jobs`: the same counts, in three sizes of chunk. |
+| the seven tests of `jobs`, and the two of workers | Gone with the feature. `bare_shreds` and `hostile` still have garblers and forgers. |
+| the explorer's seeds with bit 32 | The same assertions, with four shards in place of late jobs. Whether shards lag as far there was not checked. |
+| the window of numbers | It may now take older numbers, and a new test says exactly which. Nothing may be taken twice, as before. |
+| the flood tests, the widening test, the script of 750 | They follow the settings that are gone, and assert as much or more. |
+| "shreds to relay overtake a backlog" | Gone with the readers, and so is that behaviour. |
+
+These were judged only by their authors' notes, and look sound: the ported tests of the readers and the outbox, three later changes for stepped shards, and the explorer's read of a fresh small block.
+
+Three changes are the reader's own, and **have had no second reader**:
+
+- The script of bug 722 counts its node of 5 MB as open bug 2640 if that is behind but still rooting. A stuck node, or a larger one that is behind, fails as before.
+- The simulator no longer records a stored proof against a usurper as a report, if the node has told it as unconfirmed (bug 2641).
+- The stand-in consensus names no root to a leader before that has signed its ancestor (bug 2230).

@@ -28,3 +28,8 @@ The test holds all votes back by one or two slots, and demands ten more final bl
 ## The cost
 
 A round shrinks again as soon as a block is final, so under a lasting delay the chain finds the length anew each time. With votes held back by a slot of 200 ms, seven blocks became final about every 4 s.
+
+## The long run
+
+With that change, on a release build of `f895d805`, the run passed: 100,010 blocks in 60 minutes, beside a load of 60 to 120 on 32 cores. A validator's folder had 12.7, 21.9, 13.3, 18.0, 12.8, 12.1, 14.0, 20.3, 13.4 and 20.5 MB at its tenths.
+Its ten processes had a raised priority. On two cores they made only 10 blocks a second of the 33 slots, but never stalled. From block 6,000 on they had four, and made about 31.
