@@ -257,14 +257,13 @@ impl Control {
     }
 
     /// A node that has not been full takes a loss for a limit only if its sets stay short, and either a queue overflows or the
-    /// promises do not cover it. A gross overflow is enough by itself, since a leader hears late of its own sets.
+    /// promises do not cover it. Datagrams that were overtaken by far count as lost too, and leave the sets whole.
     fn is_lossy(&self, now: Time, reading: &Reading) -> bool {
         match self.grant {
             None => {
                 let is_unexplained = overflows(reading, self.most_expected_loss)
                     || loses_over(reading, self.path_loss().max(PROMISED_LOSS));
-                let is_gross = overflows(reading, self.path_loss() + 2.0 * PROMISED_LOSS);
-                is_gross || (now < self.short_until && is_unexplained)
+                now < self.short_until && is_unexplained
             }
             Some(_) => loses_over(reading, self.path_loss()),
         }
