@@ -101,6 +101,7 @@ The [glossary](../docs/glossary.md) explains the terms. Older pages say *view* f
 | [jobs](jobs.md) | What leaves the packet thread under load, and why is it still the limit? |
 | [leading-in-shards](leading-in-shards.md) | How does a leader code and send without workers, and where do its time and that of `Publish` go? |
 | [shards](shards.md) | Where is the seam between the bytes and the decisions? |
+| [packet-cost](packet-cost.md) | What does a packet cost beside the bare prototype, what did each change gain, and why did trials of a minute fail? |
 | [shard-threads](shard-threads.md) | How do several shards run, when does a node take them, and how did they replace the reader and send threads? |
 | [forgetting-history](forgetting-history.md) | Can a node keep its disk level without an archive? |
 | [runs](runs.md) | How do several shreds reach a peer in one send? |

@@ -1,7 +1,7 @@
 # Several shards, each with a thread and a socket
 
 [The seam](shards.md) between a shard and the core came first. This page has how several shards run, and what that gained when they were first built.
-[Its last part](#without-reader-and-send-threads) has how they then replaced the reader and send threads. [The benchmarks](../docs/benchmarks.md#several-shards) have today's figures.
+[Its last part](#without-reader-and-send-threads) has how they then replaced the reader and send threads. [The benchmarks](../docs/benchmarks.md#one-node-among-2000) have today's figures.
 
 ## The design
 
@@ -48,7 +48,7 @@ relays 2.8 copies, stores every block, and serves each by gRPC. *Whole* blocks a
 | 8 | 800, whole | the shards kept up but for 44 packets, and the disk did not | 69; 57; 3.7 | 4.7, 56 |
 | 12 | 1,100, whole, to memory | failed: the write thread takes 9.8 ms for a block | 95; 74; 3.9 | 31, 300 |
 
-[Later trials](../docs/benchmarks.md#several-shards), alternating with `cc66ecaa`, held 600 three more times, and 320 once in two.
+[Later trials](../docs/benchmarks.md#one-node-among-2000), alternating with `cc66ecaa`, held 600 three more times, and 320 once in two.
 With 4 shards, the node of most stake costs a quarter less at 20 MB/s. But its p99 of relaying rose from 5 to 24 ms: one shard sends all of a batch, which eight send threads had shared.
 The benchmark gives it those shards from the start. By the rule of that time, a running node would have taken them only from about 35 copies on, and this one relays 20.
 
