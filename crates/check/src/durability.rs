@@ -161,17 +161,18 @@ pub(crate) fn catch_up(run: &Run, findings: &mut Findings) -> CatchUp {
         }
     }
     for (node, history) in run.histories().filter(|&(node, _)| script.must_catch_up(node)) {
-        // By block, whether its last read was right. A node that has died was not read at all.
-        let mut was_right = BTreeMap::new();
-        for (_, event) in &history.entries {
+        // By block, whether its last read was right, and when that was. A node that has died was not read at all.
+        let (mut was_right, mut read_at) = (BTreeMap::new(), BTreeMap::new());
+        for (at, event) in &history.entries {
             if let RecordEvent::Read { block, hash, occasion: ReadReason::Final } = **event {
                 was_right.insert(block, is_right(script, block, hash));
+                read_at.insert(block, *at);
             }
         }
         let mut lacking = script.chain.iter().filter(|block| was_right.get(block) != Some(&true));
-        let lost_one = lacking
-            .clone()
-            .any(|&block| was_right.contains_key(&block) && completed_on_last_disk(history, block));
+        let lost_one = lacking.clone().any(|block| {
+            read_at.get(block).is_some_and(|&at| completed_on_last_disk(history, *block, at))
+        });
         let is_stalled =
             lacking.clone().all(|it| first_unsent[it.slot].is_some_and(|unsent| unsent <= it.slot));
         if let Some(first) = lacking.next() {
@@ -190,10 +191,10 @@ pub(crate) fn catch_up(run: &Run, findings: &mut Findings) -> CatchUp {
     outcome
 }
 
-/// Whether the node completed `block` after the last fault that took data from its disk.
-pub(crate) fn completed_on_last_disk(history: &History, block: BlockRef) -> bool {
+/// Whether the node completed `block` after the last fault that took data from its disk, and by `until`.
+fn completed_on_last_disk(history: &History, block: BlockRef, until: Micros) -> bool {
     let losses = history.touches.iter().filter(|touch| touch.kind.loses_data());
     let disk_since = losses.map(|touch| touch.restarted.unwrap_or(NEVER)).max().unwrap_or(-NEVER);
     let mut completions = history.in_slot(block.slot).completions.iter();
-    completions.any(|done| done.block == block && done.at >= disk_since)
+    completions.any(|done| done.block == block && (disk_since..=until).contains(&done.at))
 }

@@ -1067,6 +1067,20 @@ mod candour {
     }
 
     #[test]
+    fn a_block_that_was_completed_only_after_its_last_read_fails_the_run_but_is_not_lost() {
+        let mut record = with_unsent_block();
+        let (block, at) = (block(&record, 9), record.script.deadline());
+        add(&mut record, at, RecordEvent::Read { block, hash: None, occasion: ReadReason::Final });
+        for entry in &mut record.parts[0].entries {
+            if matches!(entry.event, RecordEvent::Complete { block: it, .. } if it == block) {
+                entry.at = at + 1;
+            }
+        }
+        let report = check(&record);
+        assert!(!report.data_lost && !report.promises.durability && !report.passed(), "{report}");
+    }
+
+    #[test]
     fn a_slow_leader_does_not_hide_a_block_that_a_node_really_lost() {
         let mut record = with_unsent_block();
         let (block, at) = (block(&record, 9), record.script.deadline());
