@@ -314,3 +314,16 @@ Three changes are the reader's own, and **have had no second reader**:
 - The script of bug 722 counts its node of 5 MB as open bug 2640 if that is behind but still rooting. A stuck node, or a larger one that is behind, fails as before.
 - The simulator no longer records a stored proof against a usurper as a report, if the node has told it as unconfirmed (bug 2641).
 - The stand-in consensus names no root to a leader before that has signed its ancestor (bug 2230).
+
+## After the law was merged
+
+A second reader went through these from their diffs alone.
+
+| change | verdict |
+| --- | --- |
+| `data_lost` needs the failed read to follow the completion | No loss can pass, since the run still fails. The block's fate is unknown, so the summary no longer says that no data was lost when the record has gaps. |
+| The false alarms 2641 and 2230 | Sound. The first exempts a slot and signer for good, which is a little wider than needed. |
+| The script of 722 | **Weaker:** one root in 10 s passes, which hides bug 2640. It needs a floor on the rate. |
+| The script of 2380 became `sometimes` | **Weaker:** the original 45,000 repeats would pass too. It needs a ceiling. |
+| `a_node_that_never_catches_up…`, in `dfd6c77b` | **Weaker:** it offered 300 Mbit/s to a node that reads 40, in place of 40 to one that reads 4. |
+| The explorer's read of a small block; `bare_shreds`; `replays`; the test of widening | As strict, but the last no longer covers many short busy turns. |

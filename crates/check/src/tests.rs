@@ -1070,14 +1070,17 @@ mod candour {
     fn a_block_that_was_completed_only_after_its_last_read_fails_the_run_but_is_not_lost() {
         let mut record = with_unsent_block();
         let (block, at) = (block(&record, 9), record.script.deadline());
+        let node = bystander(&record);
+        record.parts[0].entries.retain(|entry| {
+            let is_read = matches!(entry.event, RecordEvent::Read { block: it, .. } if it == block);
+            !is_read || entry.node != node
+        });
         add(&mut record, at, RecordEvent::Read { block, hash: None, occasion: ReadReason::Final });
-        for entry in &mut record.parts[0].entries {
-            if matches!(entry.event, RecordEvent::Complete { block: it, .. } if it == block) {
-                entry.at = at + 1;
-            }
-        }
+        let is_completion = |event: &RecordEvent| matches!(event, RecordEvent::Complete { block: it, .. } if *it == block);
+        entry(&mut record, is_completion).at = at + 1;
         let report = check(&record);
         assert!(!report.data_lost && !report.promises.durability && !report.passed(), "{report}");
+        assert!(!report.to_string().contains("no data was lost"), "{report}");
     }
 
     #[test]

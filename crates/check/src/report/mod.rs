@@ -402,7 +402,8 @@ impl Report {
             (Concern::Equivocation, Verdict::Held) if self.equivocations.slots == 0 => {
                 Some("no leader equivocated in this run".into())
             }
-            (Concern::Durability, _) if self.data_lost => None,
+            // A record with gaps may have blocks that were completed and never read back.
+            (Concern::Durability, _) if self.data_lost || !self.whole => None,
             (Concern::Durability, _) if unsent > 0 => Some(format!(
                 "no data was lost, but leaders never finished {unsent} of the blocks that \
                  consensus relied on"
