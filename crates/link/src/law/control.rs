@@ -19,6 +19,8 @@ const OVER_NOISE: f64 = 2.0;
 const STRAINING_PART: f64 = 0.6;
 /// Datagrams that are delayed by fewer seconds have met no limit.
 const NO_DELAY: f64 = 0.008;
+/// Jitter delays datagrams by up to so many seconds, and those that are overtaken by far count as lost.
+const MOST_JITTER: f64 = 0.08;
 /// The seconds of queue that no stall explains, however little traffic there is.
 const LONG_QUEUE: f64 = 0.25;
 /// Nothing less is ever granted.
@@ -257,13 +259,15 @@ impl Control {
     }
 
     /// A node that has not been full takes a loss for a limit only if its sets stay short, and either a queue overflows or the
-    /// promises do not cover it. Datagrams that were overtaken by far count as lost too, and leave the sets whole.
+    /// promises do not cover it. A gross overflow is enough by itself, since a leader hears late of its own sets.
     fn is_lossy(&self, now: Time, reading: &Reading) -> bool {
         match self.grant {
             None => {
                 let is_unexplained = overflows(reading, self.most_expected_loss)
                     || loses_over(reading, self.path_loss().max(PROMISED_LOSS));
-                now < self.short_until && is_unexplained
+                let is_gross = reading.delay > MOST_JITTER
+                    && overflows(reading, self.path_loss() + 2.0 * PROMISED_LOSS);
+                is_gross || (now < self.short_until && is_unexplained)
             }
             Some(_) => loses_over(reading, self.path_loss()),
         }
