@@ -40,6 +40,8 @@ const DOUBLING_TIME: Duration = ms(700);
 /// of about this time, as far as that is no more than these factors below and above the present figure.
 const STEADYING_TIME: Duration = ms(3000);
 const STEADIED: (f64, f64) = (1.7, 2.0);
+/// The mean includes the times at which grants probe beyond the limit, so clients are told this much of it.
+const ADVISED: f64 = 0.97;
 /// What the members carry is about this many times their first grants, which leave room to drain the queues.
 const FIRST_DIP: f64 = 1.2;
 
@@ -113,7 +115,7 @@ impl Shares {
         self.steady = of_a_lane + (self.steady - of_a_lane) * kept;
         self.steady = match (self.is_divided, is_measured) {
             (false, true) => of_a_lane * FIRST_DIP,
-            _ => self.advice(of_a_lane),
+            _ => self.steadied(of_a_lane),
         };
         (self.capacity, self.is_divided) = (capacity.max(1.0), is_measured);
         let fair = 1.0 / self.accounts.len() as f64;
@@ -234,6 +236,11 @@ impl Shares {
 
     /// The bytes a second that clients are told, if the grants leave so much `of_a_lane` just now.
     pub(crate) fn advice(&self, of_a_lane: f64) -> f64 {
+        self.steadied(of_a_lane) * if self.is_divided { ADVISED } else { 1.0 }
+    }
+
+    /// That figure without its wavering.
+    pub(super) fn steadied(&self, of_a_lane: f64) -> f64 {
         match self.is_divided {
             true => self.steady.clamp(of_a_lane / STEADIED.0, of_a_lane * STEADIED.1),
             false => of_a_lane,

@@ -243,3 +243,16 @@ fn cuts_that_do_not_relieve_the_loss_are_taken_back() {
     let grants = Rig::warmed().run(world, 60);
     assert!(grants[10].is_some() && grants[30..].iter().all(Option::is_none), "{grants:?}");
 }
+
+// Bug 652. A socket holds seconds of so slow a node's traffic. Where a buffer is full at once, the delay rises as in a stall,
+// and so the grant keeps its floor.
+#[test]
+fn a_node_that_reads_less_than_the_floor_of_a_grant_grants_what_it_reads() {
+    for (buffer, granted) in [(8.0, 2.0..5.0), (1.0, 7.0..16.0)] {
+        let (mut rig, world) =
+            (Rig::warmed(), World { link_mbit: 4.0, buffer, is_heeded: false, ..CALM });
+        let grant = rig.run(world, 40)[39];
+        assert!(grant.is_some_and(|it| granted.contains(&it)), "{grant:?} with {buffer}");
+        assert!(rig.law.is_overloaded(rig.now));
+    }
+}
