@@ -327,3 +327,6 @@ A second reader went through these from their diffs alone.
 | The script of 2380 became `sometimes` | **Weaker:** the original 45,000 repeats would pass too. It needs a ceiling. |
 | `a_node_that_never_catches_up…`, in `dfd6c77b` | **Weaker:** it offered 300 Mbit/s to a node that reads 40, in place of 40 to one that reads 4. |
 | The explorer's read of a small block; `bare_shreds`; `replays`; the test of widening | As strict, but the last no longer covers many short busy turns. |
+
+The audit's count of a node's written bytes read 160 MB, oldest segment first, while the node moved old ones out and filled new ones. Once catching up was faster, it gave 161 MB against a limit of 160 in two runs of three.
+It now opens all segments at once and counts the newest first, and four runs of four pass. The limit and the load are unchanged.

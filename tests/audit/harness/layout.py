@@ -4,7 +4,8 @@ import io
 import json
 import struct
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import suppress
+from contextlib import ExitStack, suppress
+from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -137,8 +138,18 @@ def bytes_in(files: Iterable[Path]) -> int:
 
 
 def written_bytes(data: Path) -> int:
-    """The size of the log without its holes and its reserve."""
-    return sum(PAGE for file in segments(data) for _ in _written_pages(file))
+    """The size of the log without its holes and its reserve, as it is now.
+
+    Counting takes long enough for segments to leave and for others to fill. So all are opened at once, which keeps
+    those that leave, and the newest are counted first, before they grow.
+    """
+    blank = bytes(PAGE)
+    with ExitStack() as stack:
+        files = []
+        for file in reversed(segments(data)):
+            with suppress(FileNotFoundError):
+                files.append(stack.enter_context(open(file, "rb", buffering=1 << 20)))
+        return sum(PAGE for file in files for page in iter(partial(file.read, PAGE), b"") if page != blank)
 
 
 def archived_segments(data: Path, archive: Path) -> dict[str, Path]:
