@@ -18,3 +18,5 @@
 | where nothing is packed | 0.69, 0.98, 0.78, 0.89, 0.80, 0.93 |
 
 **A wrong guess.** `MEAN_PACKET_BYTES` still has the size of format 6, which is 31 bytes too few. With the true size the test had 65%, and two more tests of `congestion` failed. It is left for the law to correct.
+
+**Under the law** the first run that fails has 79.1%. Single runs of its last builds had 72 to 94%.

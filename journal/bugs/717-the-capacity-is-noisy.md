@@ -27,3 +27,5 @@ Nothing in a run depends on it, so the options were computed from one record of 
 
 **It is open again.** The filter had been chosen on its test's seeds. At `9739ceb6` seed 2, which the test does not run, was 33% out. On wire format 7 each seed has another story, and about one in eight is out.
 The test is marked, with its bound and seeds unchanged. [The law](../law.md) replaces this figure.
+
+**It is still open under the law.** Clients are told the mean of the figure over 3 s. Seed 6 has 1.48 MB/s for 2.5, and four seeds ranged from 1.71 to 3.35. Each long block's probe overshoots, and the cut that follows can halve the median grant.
