@@ -330,3 +330,7 @@ A second reader went through these from their diffs alone.
 
 The audit's count of a node's written bytes read 160 MB, oldest segment first, while the node moved old ones out and filled new ones. Once catching up was faster, it gave 161 MB against a limit of 160 in two runs of three.
 It now opens all segments at once and counts the newest first, and four runs of four pass. The limit and the load are unchanged.
+A second reader found it as strict, and the old figure's cause plausible but not proved.
+
+The law's case of 40 Mbit/s to a node that reads 4 came back, but **with a grant of 7 to 16 where it had asked for 2 to 5.** That is listed as bug 2701, and its test pins today's figure instead of being marked.
+Nobody has read the change to the script of 819, which now lies in receipts and names no tip as its root.

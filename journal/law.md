@@ -211,7 +211,7 @@ The next thing to try is a debt that is allowed only while the node's own period
 
 ## What is left
 
-1. Bugs 717, 2400 and 740 are not closed, nor are 351, 380, 401, 490, 590, 652, 741 and 742. Bugs 2500 and 2501 are new.
+1. Bugs 717, 2400 and 740 are not closed, nor are 351, 380, 401, 490, 590, 652, 741 and 742. Bugs 2642 and 2501 are new.
 2. The probe of a long block trades late blocks for quick mending. [A node's own pace](uplink.md) could show a mend without it.
 3. A flow's delay is that of its promptest datagram, so one slow shard among several shows only once its socket overflows. Keep the least delay for each class, and take the worst.
 4. The capacities were not searched again. The harmless cases, `real-lanes.toml` and processors on real processes have not run since these changes.

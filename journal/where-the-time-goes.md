@@ -61,7 +61,7 @@ Times are in ms after the leader was due the last byte. The phases are the media
 | datagrams received a second; their mean size | 22,300; 1,520 | 22,600; 1,640 | 27,200; 1,200 | 23,800; 1,750 | 24,100; 1,890 | 16,800; 3,140 |
 | wire bytes for each of a block | 1.8 | 1.8 | 4.8 | 2.5 | 2.4 | 1.7 |
 
-`cc66ecaa` with 4 MB among 2,000 had 3.5% of the pairs within 1 s, and its leaders finished 10 blocks of 29.
+`cc66ecaa` with 4 MB among 2,000 had 3.5% of the pairs within 1 s, and its leaders never finished 19 of the 30 blocks.
 
 **Why the last were last.** Of the slowest 1% that came in lanes at full size, 94 to 100% were in a tenth of the blocks, and 81 to 100% needed repair. Only 19 to 31% were at a tenth of the machines.
 So whole blocks failed everywhere, and slow machines were not the cause. Among 120 it is the other way round: 70% of the slowest 1% were at three machines, which were 62% busy against 50, and took 66 ms to store against 9.
@@ -82,7 +82,7 @@ The checker now calls that falling behind. That this explains the large runs too
 
 ## The rehearsals
 
-These had 30 machines, with 120 validators unless the row says 30. The first two sets of runs shared machines from which 15 to 25% of the time was stolen, and the third had others with 4 to 9%. **So the builds cannot be compared across the sets.**
+These had 30 machines, with 120 validators unless the row says 30, and their loads lasted 6 to 16 s. The first two sets of runs shared machines from which 15 to 25% of the time was stolen, and the third had others with 4 to 9%. **So the builds cannot be compared across the sets.**
 
 | set and build | load | p50 | p99 | outcome |
 | --- | --- | --- | --- | --- |

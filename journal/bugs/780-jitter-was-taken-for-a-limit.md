@@ -7,3 +7,5 @@ The test is `steady_jitter_makes_no_leader_refuse_a_block`. It failed while the 
 
 **Open again.** Its script had not run since wire format 7. At `f895d805` 35 of 100 blocks were refused, on a busy machine. With the control law, at `ad204970` and on idle cores, 31 were.
 Leaders were told 0.7 to 3.8 MB/s, and every node said `overloaded` from the third second on. Only 30 of about 65,000 packets were dropped as repeats, so the window of numbers is not the cause, which was not traced further.
+
+**Closed again** by `07f04172` and `9c2f2851`, after which the script and the simulated test of steady jitter pass. The script has run only once since.
