@@ -74,7 +74,7 @@ impl Peers {
 
     /// How many requests may go at once. A peer refuses those that its queue has no room for, and the draw is uneven.
     pub(super) fn room(&self) -> usize {
-        self.known.len().max(1) * MAX_OPEN_QUERIES_PER_PEER / 2
+        self.known.len().max(1) * MAX_OPEN_QUERIES_PER_PEER * 3 / 4
     }
 
     /// How long to wait for `peer` to answer.
