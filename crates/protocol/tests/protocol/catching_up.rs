@@ -110,8 +110,12 @@ fn false_headers_of_stretches_cost_only_time() {
 #[test]
 fn a_peer_that_garbles_its_answers_costs_few_sets_and_no_wrong_byte() {
     let (mut net, chain) = missed(file([1; 4]), 12, 2_000_000);
-    net.meddler = Box::new(|from, _, body| match &body {
-        Body::Shred(Route::Repair, shred) if from == 1 && shred.index() == 100 => {
+    // The garbler is the first peer to answer, since any given one may never be asked.
+    let mut garbler = None;
+    net.meddler = Box::new(move |from, _, body| match &body {
+        Body::Shred(Route::Repair, shred)
+            if shred.index() == 100 && *garbler.get_or_insert(from) == from =>
+        {
             let mut bytes = shred.as_bytes().to_vec();
             *bytes.last_mut().unwrap() ^= 1;
             Some(Body::Shred(Route::Repair, Shred::parse(&bytes).unwrap()))
