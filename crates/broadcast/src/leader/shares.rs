@@ -40,7 +40,8 @@ const DOUBLING_TIME: Duration = ms(700);
 /// of about this time, as far as that is no more than these factors below and above the present figure.
 const STEADYING_TIME: Duration = ms(3000);
 const STEADIED: (f64, f64) = (1.7, 2.0);
-/// The mean includes the times at which grants probe beyond the limit, so clients are told this much of it.
+/// The mean includes the times at which grants probe beyond the limit, so clients are told this much of it. A mean that
+/// lies below the present figure has some of that margin already.
 const ADVISED: f64 = 0.97;
 /// What the members carry is about this many times their first grants, which leave room to drain the queues.
 const FIRST_DIP: f64 = 1.2;
@@ -236,7 +237,8 @@ impl Shares {
 
     /// The bytes a second that clients are told, if the grants leave so much `of_a_lane` just now.
     pub(crate) fn advice(&self, of_a_lane: f64) -> f64 {
-        self.steadied(of_a_lane) * if self.is_divided { ADVISED } else { 1.0 }
+        let steady = self.steadied(of_a_lane);
+        if self.is_divided { steady.min(ADVISED * steady.max(of_a_lane)) } else { steady }
     }
 
     /// That figure without its wavering.
