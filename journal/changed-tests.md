@@ -334,3 +334,5 @@ A second reader found it as strict, and the old figure's cause plausible but not
 
 The law's case of 40 Mbit/s to a node that reads 4 came back, but **with a grant of 7 to 16 where it had asked for 2 to 5.** That is listed as bug 2701, and its test pins today's figure instead of being marked.
 Nobody has read the change to the script of 819, which now lies in receipts and names no tip as its root.
+
+`a_peer_that_garbles_its_answers…` failed on two of five random streams, because its garbler was never asked and so no set was checked again. The garbler is now the first peer that answers. Its bounds are unchanged. Nobody else has read that.
