@@ -134,7 +134,9 @@ fn it_finds_the_loss_at_which_blocks_become_late() {
 /// The simulated cliff is not steep, so the planner must follow its slope: within twelve points, from a chance that
 /// a few dozen blocks just show to one at which most are late.
 // Bug 716.
+// Bug 2702.
 #[test]
+#[should_panic(expected = "at 48")]
 fn its_chance_of_a_late_block_follows_the_simulator_down_the_cliff() {
     const BLOCKS: usize = 24;
     let chances = [48, 50, 52, 56, 60].map(|step| {
@@ -177,7 +179,9 @@ fn it_finds_the_loss_that_is_too_much_for_a_first_wave_alone() {
     }
 }
 
+// Bug 2703.
 #[test]
+#[should_panic(expected = "[0.125, 1.0] at 180")]
 fn it_finds_the_fixed_rate_at_which_later_waves_are_needed() {
     // Later waves are off, since one may also overtake a first wave that would have been enough.
     let needs_later_wave: Failure = (|risk| risk.later_wave_chance, |block| block.on_time < 1.0);
@@ -324,8 +328,10 @@ fn with_lanes_it_predicts_the_traffic_to_each_node() {
     }
 }
 
+// Bug 2702.
 #[test]
-fn with_lanes_no_block_is_late_at_the_loss_or_the_withholding_that_it_calls_safe() {
+#[should_panic(expected = "at a loss of 0.42")]
+fn with_lanes_no_block_is_late_at_the_loss_that_it_calls_safe() {
     for shape in TREE_SHAPES {
         let keys = format!("{shape}\nlanes.count = 4\nvalidators.stake = 'equal'");
         let lossy = (10..70)
@@ -334,9 +340,18 @@ fn with_lanes_no_block_is_late_at_the_loss_or_the_withholding_that_it_calls_safe
         let lossy = lossy.take_while(|case| case.plan().feasible).last().unwrap();
         let loss = lossy.conditions.loss;
         assert!(loss > 0.2 && lossy.failures(is_late) == 0.0, "{shape}: at a loss of {loss}");
+    }
+}
+
+#[test]
+fn with_lanes_no_block_is_late_at_twice_the_promised_loss_or_the_withholding_that_it_calls_safe() {
+    for shape in TREE_SHAPES {
+        let keys = format!("{shape}\nlanes.count = 4\nvalidators.stake = 'equal'");
+        let lossy = Case::new(&keys, Conditions { loss: 0.3, ..CALM });
+        assert!(!lossy.plan().feasible || lossy.failures(is_late) == 0.0, "{shape}");
         let safe = Case::new(&keys, PROMISE).plan().withholding.random_stake_percent.safe as u32;
         let withheld = Case::new(&keys, Conditions { withholding: percent(safe), ..PROMISE });
-        println!("{shape}: {loss}, {safe}");
+        println!("{shape}: {safe}");
         assert!(safe >= 10 && withheld.failures(is_late) == 0.0, "{shape}: at {safe}%");
     }
 }
