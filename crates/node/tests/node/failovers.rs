@@ -350,5 +350,5 @@ fn no_faults_delay_any_takeover_on_the_clock() {
 
 #[test]
 fn no_faults_of_hosts_signers_and_keepers_do_either_if_slots_follow_consensus() {
-    search(ScheduleKind::Consensus, "0..6", 0);
+    search(ScheduleKind::Consensus, "0..6", 6 * ROUNDS / 3);
 }
