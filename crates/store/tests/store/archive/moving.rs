@@ -287,7 +287,7 @@ fn the_measured_size_falls_when_a_fork_in_a_sealed_segment_is_pruned() {
     assert!(before - rig.local_bytes() >= 17 * SET as u64);
 }
 
-/// Prints the rate that `docs/storage.md` gives.
+/// Prints the rate that `journal/archive-of-segments.md` gives.
 #[test]
 #[ignore = "it measures real time, and writes 700 MB"]
 fn blocks_move_at_100_megabytes_a_second_to_an_archive_that_takes_100_ms_a_call() {
