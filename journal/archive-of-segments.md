@@ -97,3 +97,25 @@ The audit's `smaller_than_the_chain[clock]` ran on both versions in turn, in the
 
 In all three failures, leaders refused blocks as over capacity. So one pair shows the gain, and the rest is arithmetic: the four threads held at least 32 MiB, and now hold about 1 MiB beside their read buffers.
 The rate of moves was not measured again.
+
+## Details at `72adb8e6`
+
+The manual leaves these out, since only a maintainer needs them.
+
+With a limit, a segment is a sixteenth of the limit, but from 32 KiB to 8 MiB. Segments move once less than a *headroom* is free, which is four of the largest blocks or a sixteenth of the limit, whichever is more.
+Any segment that a checkpoint covers can move, whether or not its blocks are rooted. The node takes these steps:
+
+1. It checks that the archive is its own, and checks every held block in the segment.
+2. It writes the object, reads it back, and compares the digest.
+3. It checks the archive again, and writes a receipt.
+4. It commits the record of the move, and only then removes the file.
+
+Up to four segments move at once, and only one after a failure or if they are large. A call to S3 has 60 s for each 10 MiB that it sends, so its link needs 1.4 Mbit/s.
+
+If a block in the segment is damaged, the file stays until the block has been fetched again, and later segments move on. At most four files stay for wrong bytes, and any number for pages that cannot be read.
+
+A set from the archive is returned only if it has a good signature and codes to the signed Merkle root. If the node's own archive answers without a sound copy, the block is
+damaged, and is fetched from peers. It is also read again from time to time, in case its object is put back. Any other error means that the archive is down. Reads for peers are made in chunks of 1 MiB, with some read ahead.
+
+Blocks of 250 kB moved to an archive whose calls take 100 ms at 58 to 117 MB/s from tmpfs, and at about 35 MB/s from a busy disk.
+`cargo test -p kestrel-store -- --ignored --nocapture blocks_move_at` measures that.

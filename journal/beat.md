@@ -103,3 +103,17 @@ The beat cannot help, since a quiet node cannot know that a packet is not a bloc
 
 [Shards](shards.md) had found 4 to 8% more than `cc66ecaa`. In four pairs of release builds, with the beat and before wire format 7, the median node took 58.9, 60.0, 56.2 and 64.5 ms before, and 61.5, 56.5, 61.7 and 60.7 after: the same in the mean, and 6% apart by the cores that a run had.
 Two pairs of profiles had 5.6% more samples in the packet thread. Two fifths of those were in `memmove`, a sixth in `malloc`, and a sixth in the core's handling of reports. So the likely cause is values that are moved across the seam. Their callers were not traced.
+
+## Details at `72adb8e6`
+
+The manual leaves these out, since only a maintainer needs them.
+
+The beat is the least of these three, which makes it 5 ms for many blocks across oceans, and under 0.1 ms in one city:
+
+- a twelfth of the mean round trip to the members;
+- a tenth of a slot;
+- 1.5 ms for up to 60 blocks a second, rising to 5 ms for 200. It stays at 1.5 while votes or [messages](../docs/messages.md) flow, or if the socket would fill.
+
+A beat of over 1.5 ms *stretches* on a machine that is short of processors. It lasts for at least eight of the thread's mean waits for one, and at most four times its usual length. Shards keep the packet thread's beat while their sockets stay under a fifth full.
+
+The results of writes wait only for a beat of over 1.5 ms. Clients' calls and a leader's record of its slot never do. Nor does the pacing of a leader, of votes, of feeds or of a full link, unless the thread has lately had to wait for a processor.

@@ -91,3 +91,12 @@ In 16 lanes one request carried about ten slots.
 
 **An engine that names its leaders must call `ExpectSlot`,** or at this loss each block is over five times as slow. A model had put a booking at 294 ms in the median. It takes two rounds, since 85% of the stake,
 less the dead and the lost, is under two thirds, and the first exchange with a keeper also has to learn its clock. Asking everyone twice at once would save a round for twice the traffic, and was not tried.
+
+## Details at `72adb8e6`
+
+The manual leaves these out, since only a maintainer needs them.
+
+- **B6.** A process that has a floor books all its slots of the next 2 s once one of them is 1 s away, up to 64. If slots follow consensus, it judges that by their recent pace, and books up to four
+  turns. It also books a slot when its client expects it, opens it or begins its block.
+- **B7.** It first asks the keepers with the top 85% of the stake. It then asks the silent ones again, and 5% more, every 200 ms, or 50 ms among under 100 validators.
+  After 2 s the rounds get rarer, unless a block waits.

@@ -81,3 +81,14 @@ The digests in a tip cover only what shapes the coding and the trees (D10). The 
 covers the order of the entries, the addresses and the last slot, in which honest nodes may differ. A node polls too few peers to hear a third
 of a large cluster's stake, so it also gives in if no peer has agreed for 15 s. Without that wait at its start, the first peer that it polled could make it
 unready.
+
+## Details at `72adb8e6`
+
+The manual leaves these out, since only a maintainer needs them.
+
+- **D9.** A node keeps the epoch of its durable root, all later ones, the 64 before it, and any that has a live slot. It *forgets* older ones, but still serves
+  their blocks and proofs. Adding a forgotten epoch, or opening a forgotten slot that its lane has reached, succeeds and changes nothing.
+  - If slots follow consensus, it also keeps the epochs from the root of each lane that lags, or at a transport from the lane's latest opening. Those are at most 4,096,
+    with 131,072 members in all. An opening in a lane that lags by more fails, and names the slot to go on from.
+  - A validator that has left is heard for 60 s more, and for 60 s after a lane that lags has opened a slot from before it left.
+    A process whose lowest opening is over 16 slots after that takes the 60 s to be over.

@@ -186,7 +186,7 @@ Running the audit again and again on a busy machine found more:
 - `forgeries_are_dropped` gave out a true shred before the leader had begun. If that was relayed to the leader first, it rightly refused the slot. The leader now begins first, and gets its bytes after the forgeries.
 - A resuming subscriber was judged at the very end of the record. Stopping the nodes could cut a replay between a loser's `complete` and its `pruned`. That is inferred, since the record was lost: the rule had held
   a moment before. It is now judged at the instant at which no node owed anything.
-- The checker let only the root's ancestors be out of reach while the archive is away. Since the archive takes segments, [any block can move](../docs/storage.md#moving-a-segment) once the bytes of four of the largest have followed it. The rule says so now, and is looser by that.
+- The checker let only the root's ancestors be out of reach while the archive is away. Since the archive takes segments, [any block can move](../docs/storage.md#the-archive) once the bytes of four of the largest have followed it. The rule says so now, and is looser by that.
 - `smaller_than_the_chain[clock]` fails at a load of 100 on 32 cores, where its 8 MB blocks do not fit their slots. It is unchanged.
 
 Somebody else read these changes. They found two too loose, which are mended: the archive's rule counted any four blocks, and the Python example could end without a fetch.

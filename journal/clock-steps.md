@@ -66,3 +66,10 @@ A node that holds a block now knows that genesis has passed, and all 54 pass.
 - A step back reopened the slots from before the process began, and a test had a node with a lost disk begin one that it had
   signed. Barring them all would idle a node that booted an hour fast for an hour. They are barred if the step is at most
   4 s, or if the node's tip has reached them. That leaves a slot later than the tip, after a lost disk and a larger step.
+
+## Details at `72adb8e6`
+
+The manual leaves these out, since only a maintainer needs them.
+
+A report cannot be taken back, so a node does not at once believe a step of over 400 ms in its wall clock. It reports by the old clock until a block is on time by the new one,
+or until 60 s after the last block that was on time by the old one. Without such a block it waits for 2.5 s. Of the slots that a step skips, it reports at most the last 60 s.

@@ -90,3 +90,18 @@ For each block the leader of 2,000 sends about 23,600 shreds, 6,400 parts of map
 | coding, hashing and signing | about 15% |
 
 So the next steps are fewer probes, and a map that stands for several slots. The simulator still charges a leader's coding to its packet thread, even when a job does it.
+
+## Details at `72adb8e6`
+
+The manual leaves these out, since only a maintainer needs them.
+
+A set is coded and rebuilt in place, in one reused buffer called a [slab](../crates/shred/src/slab.rs). [The coder](../crates/shred/src/coder/mod.rs) chooses its
+instructions at run time. These figures are from `just bench` on a busy Zen 5 machine, with each coder forced in turn. Nothing was measured on ARM.
+
+| coding rule | processor | µs to rebuild and check a set of 128:128 |
+| --- | --- | --- |
+| up to 128 shreds of each kind, and a few others | AVX-512 with GFNI | 80 |
+| | AVX2 | 110 |
+| | NEON, on 64-bit ARM | not timed; a fifth of the instructions of the next row |
+| | any other | 880 |
+| the rest, such as 96:160, by `reed-solomon-simd` | any | 570 |

@@ -61,3 +61,10 @@ Stepped nodes send no notices, so the search's 3 s also leave out the time in wh
 - A validator that does not book, and so any lone one, signs a slot twice if its floor is false and its files or its signer's have gone back. No rule on the machine [can tell](bugs/1562-a-snapshot-brings-back-the-right-to-sign.md).
 - Bookings guard blocks, and not an engine's votes. Two hosts that cannot hear each other may both say that they do not stand by.
 - A thief of the transport key can still name a later term, for which the validator stands by (735).
+
+## Details at `72adb8e6`
+
+The manual leaves these out, since only a maintainer needs them.
+
+A node that is answered by a host of a later term [stands by](../docs/operations.md#fail-over-to-a-hot-spare), and notes that in its data folder. A term's number is the wall time of its takeover
+in milliseconds, or one more than the latest that the host knows. Terms decide no signature, since a spare signs only booked slots.

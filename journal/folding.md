@@ -49,3 +49,11 @@ The store had counted 16 KiB of future commits for each waiting block. It now co
 | `what_a_replaced_or_forgotten_epoch_leaves…` | It demanded exactly two pages for each commit, and now allows at most one. |
 | `a_power_cut_at_any_step_of_a_move…` | Its 16 blocks no longer made the ten steps that it demands, so it has 20. |
 | the audit's `an_epoch_at_every_height…[all_but_two_pages_a_frame]` | It went. The case `folder`, which was expected to fail, has the same limit without that allowance. |
+
+## Details at `72adb8e6`
+
+The manual leaves these out, since only a maintainer needs them.
+
+A frame takes two pages for its records, however few they are. So after 16 small frames, a commit repeats their records in its own frame, and their record pages
+become holes. A tiny block of a slow chain then takes under 10 kB, and a slot without a block under 1 kB. In an archive, where holes take space, they take up to 40 kB and 9 kB.
+A frame is folded only within the length that its file had when it was written, since a program such as `tar` copies no more than the length that it first saw.

@@ -97,3 +97,17 @@ upstreams. Their engines must then [name the present epoch](../docs/consensus-sl
 
 **A follower said that it was isolated behind a follower that has no feed,** although repair brings both of them every block. That has since been [mended](bugs/31-a-follower-with-every-block-said-isolated.md).
 **And an unpinned upstream can shut out another,** by passing greetings on to it. Commit `7c2476c` has a failing test for each, and one of 600 random networks of followers under faults, which passes.
+
+## Details at `72adb8e6`
+
+The manual leaves these out, since only a maintainer needs them.
+
+- **F5.** A follower takes its feed from the upstream with room that has the least depth, and then the least round trip. It never takes it from a node that it feeds.
+  It moves when its feeder is silent for a round trip and 400 ms, offers nothing, or withholds, or when another has a lower depth. It keeps the old feed until the new one is confirmed.
+  It never leaves a working feed for an upstream that has withheld, or whose depth is not below its own.
+  If its feeder withholds, or three blocks of one feed have come mostly by the feeder's repair, a follower that knows its own address tries the feeder's other addresses.
+- **F9.** A follower that feeds others sends a `Trace` with each regular `Follow` to an upstream that may be two or more feeds below it, and to a feeder whose depth has grown in the last 1.5 s.
+  The receiver passes up to 50 a second from each follower on to its own feeder, unless that is a member. A trace keeps its nonce, which need not be fresh.
+
+A cookie is a MAC of the `Hello`, its source address and a coarse time, so an upstream stores nothing. A listed key may displace the newest unlisted one.
+An upstream sends 1,600 parts of epochs a second to a follower that is listed or fed, and 800 to any other.

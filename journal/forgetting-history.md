@@ -61,3 +61,17 @@ When those blocks were done, 23 s later, the long chain's segments had gone from
 - Proofs are never forgotten, so they are the one thing that still grows.
 - After each start, the node reads the records of all its kept blocks once before it removes a segment.
 - A folder with an archive cannot begin to forget. Its node must join late on a new folder.
+
+## Details at `72adb8e6`
+
+The manual leaves these out, since only a maintainer needs them.
+
+- It removes each segment that a checkpoint covers and no kept block needs, in any order. So a lane that has stopped holds back only the segments of its own blocks.
+- It first repeats in the log what must outlive the segment: proofs and the notes of their leaders, the witnesses of kept slots, epochs, signed slots and the client's instructions.
+  So the segments alone still suffice for a recovery. If that is over half of the segment, the segment stays.
+- In a segment that stays, it makes holes where forgotten blocks were.
+- A checkpoint rewrites each file of the index that is mostly forgotten.
+
+Space comes back by whole segments, so a node that may forget keeps those small: 1 MiB for each that it has, from 4 to 64 MiB.
+
+A recovery begins each chain where the latest such record says, and does not count a removed segment as lost, unless the record of that is lost too. A folder cannot both forget and have an archive.

@@ -140,3 +140,12 @@ Checking a late shred's signature before comparing it with the store would keep 
 query thread. But a node that restarts would then pay for a check on every set from every peer. Making
 probe nonces unguessable would stop a peer from faking a short round trip, but it can already lie about its median round
 trip to other validators. Both are in [the threat model](../docs/threat-model.md), with the other limits.
+
+## Details at `72adb8e6`
+
+The manual leaves these out, since only a maintainer needs them.
+
+A relay cannot see how fast a slot reaches a leaf, but the map gives its own share of that leaf's shreds. It holds itself to that share of [the pace](../docs/protocol.md#pace), with a burst of 100 ms.
+
+A first wave is at its proper time from 400 ms before its slot to 300 ms after it. Everything else must also fit the budget of its recipient. The budgets for one recipient
+at all relays add up to the spare rate and a tenth of the slot rate, with a burst of 50 ms. Leaders divide each budget, and one whose slot is current gets four times as much as another.

@@ -118,3 +118,14 @@ it. Together with the kernel's part they are already 0.56 of the old cost. Even 
 The simulator's rates were left as they are. The floor gave 1.7 µs to receive a packet, 0.7 for each shred of a rebuild and 47 for a
 signature, against its 1.5, 0.55 and 40. Sending took 4.1 against 1.7, as it did with version 1, but on loopback that includes delivery. A real
 median node takes about twice what those rates add up to, which is still under a fifth of one core.
+
+## Details at `72adb8e6`
+
+The manual leaves these out, since only a maintainer needs them.
+
+- **I7.** A false shred never displaces a true one. To *vet* a bare shred is to check its tag, and that its sender should have sent it.
+  I4 checks every payload, so a node may put off vetting, and may drop unread any shred that it has no use for and owes to nobody.
+  - A whole shred replaces a bare one, and a vetted shred replaces an unvetted one.
+  - If a set fails I4, the node vets its bare shreds. If the set still fails, the node collects more shreds, until it can locate the garbled ones or has `k` whole ones.
+  - While it catches up, it may put off verifying the answers for a named set too. If that set fails I4, it asks for those again, and verifies every answer for 10 s.
+  - It refuses a sender's bare shreds only if a vetted payload from that sender differed from the rebuilt set.

@@ -91,3 +91,29 @@ These went, because their fault can no longer be made: `double_faults`, `torn_co
 pages and buckets; the renumbering of formats 4 and 5, which is now a migration; and the node's `a_deleted_epoch_is_noticed_at_start_and_taken_again`, since an epoch has no file.
 
 The explorer now recovers a folder only if a file has been ruined, and fails a run in which any other folder asks for that. It no longer puts a second bad sector outside the blocks into one file while the node runs.
+
+## Details at `72adb8e6`
+
+The manual leaves these out, since only a maintainer needs them.
+
+A quiet node commits at once, and so does a cluster in one city. A node with a long [beat](../docs/architecture.md#threads) commits its blocks and roots once in two beats.
+A leader's record of a slot never waits for that, and goes ahead in a commit of its own.
+
+While commits are small, the store allocates up to 1 MiB ahead and writes zeros there, so that a sync need not save the file's metadata too. That doubles the bytes written, for commits of up to 170 kB.
+
+When a segment is full, it is *sealed*. Another thread then adds a file to the index, and replaces the checkpoint. A checkpoint of over 1 MiB puts the next one off, by 50 ms for each further MB.
+That thread also updates `head`, after each commit or else five times a second, and makes holes where pruned forks and forgotten epochs were.
+
+The start then writes the tail over itself and syncs it, since a cache may show what a failed sync has lost. If that fails three times, the node does not start.
+On a read-only mount, a sync is enough if the file system supports direct I/O.
+
+`cargo run --release -p kestrel-store --example limits -- FOLDER 0 10000000` measures a store that is given blocks as fast as it takes them. These are the
+ranges of three runs on a virtual machine with 32 EPYC cores and ext4. A `10` in place of the `0` adds 10 ms to every sync.
+
+| | this disk | with syncs of 10 ms |
+| --- | --- | --- |
+| rooted blocks of 250 kB a second | see [the benchmarks](../docs/benchmarks.md#the-store) | 1,990 to 2,120 |
+| as a share of a bare log | | 68 to 71% |
+| rooted blocks of 100 bytes a second | 53,000 to 70,000 | 5,500 to 5,600 |
+
+One start on ten million small blocks took 0.2 s and 28 MB.

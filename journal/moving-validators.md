@@ -62,3 +62,23 @@ Packets between members still leave from whichever address the route gives. Memb
 | 298 | `public_address` with a free port now makes such a node a full member meanwhile. Taking a free port unasked would let a second copy of a running validator start. |
 
 No rule became needless, and no test was removed or rewritten.
+
+## Details at `72adb8e6`
+
+The manual leaves these out, since only a maintainer needs them.
+
+- **M2.** A node sends a member's packets to an unlisted address only once the member has answered a `Challenge` there, with a `since` other than 0 or by M7.
+  An address is *silent* once it has answered no challenge of the last three rounds, or of 2 s if that is longer. Older answers are ignored.
+
+  Another address replaces the one in use only if that is silent, or if its answer has a higher `term`, or the same `term` and a later `since`. While the address in use
+  is silent, the node also challenges the listed one, and returns to that at once if an epoch has changed it.
+- **M5.** A host records the unlisted addresses that it uses. After a restart it uses each again, as a silent one, once the member is listed where it was then.
+- **M6.** If slots follow consensus, none has been opened for 2 s, and a later epoch lists a validator elsewhere, it announces its present listed address. It announces the next one
+  for a few rounds when it gets there. Meanwhile it answers a `Challenge` for any other address with a `since` of 0.
+- **M7.** A member may be in another epoch than the node. So if it leaves a `Challenge` unanswered as the running epoch lists it, the node also challenges it:
+  - at its former address, under its present transport key, until the listed address has answered this process once;
+  - under the next four addresses and transport keys that later epochs give it, if slots follow consensus and none has been opened for 2 s.
+
+  The node uses the entry that answers five times while the listed one does not, whatever its `since`, and tells nobody of it. It returns to the listed entry as soon as that answers.
+  An announced address goes first. It challenges at most 64 members at a time, at least 500 ms and a round apart.
+  An entry that was found lapses once it has left ten challenges unanswered.

@@ -73,3 +73,13 @@ The size of a datagram is now set by [the runs](runs.md), which shrink as a stre
 - A hop of 1,420 that is not the node's own interface gives 1,232, and one of 8,500 gives 1,452. Nothing between is searched for.
 - A follower's feed is never jumbo, since an upstream may not probe a guest.
 - Trials do not give way to blocks.
+
+## Details at `72adb8e6`
+
+The manual leaves these out, since only a maintainer needs them.
+
+- **W8.** A greater size, up to both ends' `largest`, is used once the peer has echoed a lone probe of it, and both of a batch of two. That proof holds for one direction and one process, and for at most a minute. Guests have no such size.
+  Among 60 members or more, a node also tries 20 random paths, in both directions. If all pass, it tells every member their least size as `surveyed`, which is otherwise 0. A path whose two ends have told one
+  uses the lesser without a proof, unless a trial has failed on it. The node then tries one more path every 10 s, and draws a new sample if that or any other fails.
+- **W9.** A node checks its paths in turn, and any whose `Receipt`s show that over half of the datagrams are lost. It lowers a path to 1,232 if 16 trains of short probes come back whole before one long probe does.
+  If half of a sample of its paths need that, it lowers its `largest` for all. If most paths pass lone probes and lose batches, it stops batching.

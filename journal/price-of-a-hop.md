@@ -48,3 +48,14 @@ These are three runs each on 32 cores of an AMD EPYC, alternately, with seed 91.
 
 **An undeclared link still counts as 16 Mbit/s** ([bug 750](bugs/750-one-hop-trusts-undeclared-links.md)). `demo` would need proof of about 700. A probe behind one of a head's bursts of 300 kB could show 200 at 5 ms of jitter,
 and what a node receives says nothing of its way out. Sending the last set both ways would cost a link of 50 Mbit/s 330 ms for each block. None of those was built.
+
+## Details at `72adb8e6`
+
+The manual leaves these out, since only a maintainer needs them.
+
+Relaying saves the leader's link all copies of a block but one, and costs a further hop. So a leader sends sets *directly* to every member if they all fit in half a slot, and if
+
+    time on its link for all the copies − time for one relayed copy  ≤  half the round trip to its heads + 1 ms + 0.25 ms for each full set, up to 16
+
+On 1 Gbit/s with 25 ms a hop, that holds up to about 1.5 MB among 4 nodes, and 200 kB among 16. Among 4 nodes in one rack on 10 Gbit/s it holds up to 2.7 MB. The rule trusts the declared link until the leader has a grant.
+With [lanes](../docs/lanes.md), only the part of a block counts that is above the leader's share of the other lanes' blocks, which it would have to relay. So a committee in which all lead alike relays nothing.

@@ -35,3 +35,21 @@ Its disks also drew the names of files without the seed, so a seed could pass or
 - Seed 1261 still fails, and the check does not excuse it. Block 2 is in no source. The archive alone gives the chain of block 1, and with the folder it is that from 3 to 82, with 1 held beside it.
   The check wants both rooted, and a chain has no gaps. Meeting it would mean giving up the later root.
 - Of the seeds up to 2,600, two more fail. 2192 is bug 1500. In 2333 the parent of a chain's first block is held but not yet rooted, and a recovery roots it only if some segment is lost. No block is lost there.
+
+## Details at `72adb8e6`
+
+The manual leaves these out, since only a maintainer needs them.
+
+It names each segment that has lost records, and looks for it again at the next run. It needs room for a new index and for one segment, and can be interrupted and run again.
+
+- If a segment is lost and the checkpoint and the index survive, only the bytes of its blocks are gone. They are fetched again. What else it said is written to the log anew.
+- If both the index and a rooted block's record are lost, that lane's root goes back to the block before. Later blocks stay held, and are rooted again once the client has named the root and the gap has been fetched.
+- What only a lost segment recorded is gone. That may include signed slots, so the floor that the node is given next must be true.
+- Of two copies of a block, the later is kept, unless only the earlier is sound. That may be one which was pruned after it had moved to the archive. To find such damage, a recovery reads every object and every block. `--quick` leaves that out for the segments that a sound checkpoint covers.
+- If the record of a prune is lost, a fork whose pages were freed is forgotten, provided that the root rules it out or its object's tables leave it out. If the folder still has those pages, the fork stays, and their segment moves anew.
+- An `identity` that opens no other file of the folder is refused.
+
+A restored backup parts from the original with its first write, so the archive can have several objects with one number. A recovery follows the *line* of objects that the folder's own files
+lead to, or else the one with the latest root. After an object that contradicts the folder, or beyond its files if an earlier segment has objects of two lines, its line goes on only where a tag or a record proves it.
+From the other lines it takes the signed slots, floors, epochs, witnesses, notes of leaders and proofs, of which a weak one gives way to any other. It then copies in their blocks and roots, as far as those
+fit the chain or are final and before its start, which writes them to the archive again. A final block of which only a record is left is rooted as damaged, and fetched again. A node can start once that copying has begun, but not before.

@@ -206,3 +206,42 @@ The audit's `later_waves_bring_only…` became `partners_push_only…` and `laps
 - **The policy is about 2,100 words,** which is more than two pages.
 - **Circles can be crowded** by an attacker that chooses many keys. Mixing the epoch into them would stop that, at the price of new partners at each epoch.
 - **Not run:** the small machines, real processes at 90% of their rate, and struck blocks at 1,000 nodes.
+
+## Details at `72adb8e6`
+
+The manual leaves these out, since only a maintainer needs them.
+
+A node chooses its partners from its *circle*, which is about 64 members with stake that follow from the keys. It takes the nearest two, the richest, and five at various distances,
+and replaces one that misses four probes. It does not probe one whose receipts show that it is up. A node serves only members of its own circle, and those that have chosen it are its *wards*.
+A member stays in a circle for 2.5 s after its epoch. A leader pushes its own sets only if it has under two live peers with stake.
+
+A *status* says which sets a node lacks, and how many shreds of each. A set that it has dropped for its disk's sake is not among them, since repair fetches that when there is room. The node sends each partner one every 25 ms while a set has stalled or it is being pushed shreds.
+Otherwise it sends statuses every 100 ms, and none while the cluster is idle. When it sees the first block after a pause, it rouses its whole circle with one status.
+
+A partner pushes a set when a status still lacks it, a round trip and 10 ms after the partner rebuilt it or last pushed it. It waits longer if the status was held up by queues,
+or the ward is behind in reading. It sends somewhat more shreds than are lacking, and more again in each further round.
+
+A node that cannot send may still receive. So a member from which no datagram comes is pushed every set *blindly* by its circle, for about a minute.
+After about 10 s the whole circle has noticed, and divides each set among itself: just enough different shreds to rebuild it at 15% loss.
+
+| what is bounded | to |
+| --- | --- |
+| all pushes to a node | what its other traffic leaves of its link, but at least about a tenth of it |
+| all pushes from a node | what first waves leave of its link, and half of an ordinary link |
+| one set, from one partner to one ward | 256 shreds of a full set |
+| how long a node keeps a set for its wards | 250 ms, or 1 s while a ward lacks it |
+
+Two *panels* of about sixteen members send their statuses to the leader too. The near panel is drawn from the first wave's heads, and answers soonest.
+Attackers can become heads by standing near a leader, so the promise rests on the world panel, which is drawn from all members with stake.
+
+A set is *short* if half of either panel lacks it when it should have arrived. A member whose statuses do not come counts as lacking, unless probes show that it is down.
+So a whole block is echoed twice, unless it has one set and under 3% of packets are lost.
+
+A short set shows what share of the first wave arrives. The leader then sends more of that set, and of every later one, in one of two ways:
+
+- A *top-up* is further shreds down the first wave's trees. It is used while the code has enough of them, the heads are near, and the slot has not long ended.
+- A *lap* goes through heads from the whole world, which serve every member themselves. A set gets up to three, within 850 ms of the first wave's end.
+
+Both keep to what the median link has spare, and stop once most of both panels have the set.
+
+A partner ignores a status whose stamp has not risen, unless the ward is overdue. To fit a datagram, a status raises `h`, and leaves out the slots that are farthest from the running one.

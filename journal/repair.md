@@ -63,3 +63,22 @@ The first form of this also asked the leader a third as often, and explore's see
 version died 4.25 s after sending it. Over 40 seeds of that scenario (30% loss, 300 ms round trips), the first other node had
 it after 4.2 s on average before, 4.6 s with that form, and 3.9 s now. So that seed is still a race. Both tests pass on 100
 seeds of 100.
+
+## Details at `72adb8e6`
+
+The manual leaves these out, since only a maintainer needs them.
+
+- **T2.** A node starts repair only once the trees are unlikely to deliver, and asks for little more than it lacks. It does not wait if the slot has a proof, or if
+  it needs a block that the trees can no longer bring. While it catches up, it keeps half of repair's pace for live blocks.
+  If slots follow consensus and the process has opened no earlier one, nor any over 4 s ago, it asks for the tail of an awaited block that is not final, and fetches the block as soon as a peer gives that.
+  It does not wait for the trees of a named block up to the first tip that a peer tells this process.
+
+| what | value |
+| --- | --- |
+| Repair is asked for at | half of the link, up to 1 Gbit/s. Catching up goes faster on faster links, while answers show no queue or loss. |
+| Repair is served at | a quarter of the link, and at most 800 Mbit/s for recent blocks |
+| A node polls its peers with `AskStatus` | twice a second |
+| A new proof is pushed to | 24 random peers, and 12 that are drawn by stake |
+| Proofs of old or unopened slots are adopted at | 10 a second, and 40 in a burst |
+| Versions of a slot that are fetched | 4, and any more that the client or a held block needs |
+| Blocks that are asked for at once, while others wait their turn | 1,024 awaited ones, and 64 parents of held blocks |

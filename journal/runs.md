@@ -77,3 +77,17 @@ Its price is that probes find a dead head within about 4.5 s and not 1.3. A lead
 | `duty::*`, through `measured_load` | It samples every 16th set, so as to see as many trees as before. The limits are the same. |
 | `promises::the_promises_hold_in_three_hundred_random_scenarios_but_one` | It has seed 63 again, and has lost the end of its name. |
 | `runs::a_streamed_block_travels_in_runs_and_ends_no_later_for_that` (new) | Its bound on the mean run was lowered as the hold was shortened, last to 1.2 times, and the final rules give 1.19. The test network splits every run, so it now bounds the longest run, and asks only that the mean rises. |
+
+## Details at `72adb8e6`
+
+The manual leaves these out, since only a maintainer needs them.
+
+| who | what it joins | how long it waits for that |
+| --- | --- | --- |
+| a leader | one index of up to 16 sets (`sets_per_tree`), which share a tree or a stripe. In a lean relay map two neighbouring indices do, from 16 on. A lost run costs each set one or two shreds. | up to 110 ms while the block is still being made and the link has time to spare, and never once it is finished. A fast stream always waits, for up to 12 ms. |
+| a head or a relay | all the waiting shreds that have the same recipients | 40 µs for each send that it has just made, and at most 1.5 ms |
+
+A stream of over 175 MB/s under relay maps is *fast*. Its leader fills every tree, and sends a row's second copy right behind the first. That halves the relays' sends, for 1 to 5 ms.
+
+A run has at most 44 packets, and takes at most 200 µs of its sender's link. Holding sets back has two costs. A client that reads blocks while they are
+being made gets their early sets later than with `sets_per_tree = 1`. And a block that ends both early and smaller than recent ones can find up to 15 sets still held.

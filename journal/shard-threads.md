@@ -192,3 +192,30 @@ After narrowing, peers would have gone on cutting their runs by class until they
 - The simulator still charges all shards to one thread, with the readers' and senders' old relief. So it understates what a node with many cores carries.
 - A hook for an adversary has none for shards, so a cheating node has one shard, or is slow with several.
 - Small blocks in lanes get shorter runs with shards, so a node near the limit pays two fifths more for up to 10 s after a burst.
+
+## Details at `72adb8e6`
+
+The manual leaves these out, since only a maintainer needs them.
+
+Either may happen amid a wave. The sets move with what they hold, and nothing is relayed twice. The setting `shards` fixes the number at 1, 2, 4, 8 or 16.
+
+| what | how |
+| --- | --- |
+| Which shard has a set | Its [class](../docs/protocol.md#classes) modulo their number. A run, and all versions of a set, meet in one shard. |
+| How datagrams get there | Each shard has a socket on the node's port, and the kernel steers by a datagram's second byte. Everything is sent from that port too. |
+| A datagram at the wrong shard | GRO may have joined it to one of another class. The reader lays it in the right thread's *tray* (`trays.rs`). |
+| A shred in the wrong datagram | Its sender does not know the number of shards yet. The reader finds the shard by the shred itself (`strays.rs`). One of each sender goes through the core, which makes that sender probe. All kinds count as `stray_shreds`. |
+| A flood | The kernel stops steering, so no thread can be aimed at. All shards read one socket, drop the junk (`flood.rs`), and lay the rest in the trays. |
+| Without steering | The shards read one socket all the time, which is slower. The log says if the system refuses steering, GSO or GRO. |
+| Who sends | Each thread sends its own datagrams if that is quick. Otherwise they join one backlog (`net/outbox`), which idle shards work off. Each peer's datagrams of a class keep their order, and only votes and urgent messages overtake them. |
+| The node's own blocks | The shards take turns to code the full sets, up to 64 ahead of the first wave. The core chains, signs and paces them. |
+| What they share | The pacer, the budgets for relaying, and the datagrams' numbers. A shard leaves the core its runs for addresses that are not confirmed. |
+| A full queue to the core | Packets are dropped and counted as `packet_queue_full`, and evidence last. No report of a set is ever dropped. |
+| A test hook | It makes one for each shard. If it does not, the node keeps to one shard, or its packet thread reads and sends for all. |
+
+A shard's view is a moment old, so the core checks each set again that a shard has let in. The simulator runs several shards in virtual time, with a delay, and can widen and narrow at random (`validators.shards`).
+
+- **W1.** A node takes any frame in a datagram of any class. A process may change its width at any time. One that has widened draws a `Probe` from each member whose shreds show that it goes by the old width,
+  at most one in 250 ms, by sending it a `Probe` with a wrong `to` (W3). One that has narrowed does so with each member in turn that it has told the old width.
+
+In a flood, one of several shards drops repeats, and answers that may be recorded, while 2,048 packets wait for its core.

@@ -92,3 +92,34 @@ A carrier tells leaders how much room it has left as a head. That was added when
 - **Three shreds of room for each leader at each head** multiplied with the leaders. It is now two shreds for all, and one for each.
 - **Admitting a part of a shred by chance** would bound a burst exactly. It was not built, since a leader that kept every head's budget full could then make the heads drop most honest shreds.
 - **Relaying what a carrier has rebuilt** (R3) is gone, because nothing says how many shreds a leader sent. Its cost was not measured by itself.
+
+## Details at `72adb8e6`
+
+The manual leaves these out, since only a maintainer needs them.
+
+**A leader** takes its nearest members as heads. It sizes the first wave as [with relay maps](../docs/first-wave.md#duty-and-gears) says of the lean gear.
+A leader that is so remote that recovery would come too late sends every shred.
+
+**A leaf** sends a *wish* to the nearest carrier of each stripe that delivers and has room. That carrier becomes its *feeder*. Distance is the least round trip of the last 30 s, so queues move nobody. A wish stands for 40 s, and is repeated within about 13 s.
+The answer names the carrier's own feeders, so a node that has found one neighbour soon knows the rest.
+
+| what fails | who notices, and how | what follows |
+| --- | --- | --- |
+| A head dies or withholds. | The leader, which is a leaf too, misses six of that head's shreds in a row. | It leaves the head out, for up to 30 s. |
+| A feeder dies. | Its leaves rebuild four sets without its stripe, and their probes then fail. | They ask the next nearest carrier. |
+| A feeder withholds or garbles. | Its leaves get under 40% of what other feeders bring, over at least three slots. | They avoid it for 30 to 50 s. |
+| A member forges *bare* shreds, which carry no proof. | Its victims find out when they have rebuilt the set. | For 45 s they refuse its bare shreds, and ask everyone for whole ones. |
+
+A budget limits what a node relays to each recipient. All slots and lanes share these two. The *stream* is the rate that full blocks need, as defined [in the manual](../docs/stripes.md#formats).
+
+| a node as | may send a recipient | with a burst of |
+| --- | --- | --- |
+| carrier | a 64th of nine eighths of the stream for each stripe, where the stream counts as at least a third of the common link | 280 ms |
+| head, laps included | its share of the duty that is not the leader's, times the spare rate or half the common link if that is less, and the part of the stream that the recipient carries | 150 ms, and at least two shreds |
+
+If failed heads have over a third of the duty, the leader sends their part of a lap to everyone itself, provided that its link carries that.
+Leaders that want more than a budget has get equal parts of it. A first wave counts four times as much as a lap, within 400 ms of its slot.
+
+In a large cluster a head's share is only a few packets, which a budget rounds up. So a head also sends each carrier no more than its share in any 150 ms, or one packet if that is more.
+For 100 ms after its client opens a slot, a head lets each leader's first wave take 75 ms of its budget, up to 450 ms in all.
+It leaves out second copies first, and holds the rest for up to 300 ms. Each leader's first packet passes until twice the share is used.

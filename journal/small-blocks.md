@@ -10,7 +10,7 @@ of syncs and rounding in it, which the peers' figures lack: 2 kB on a LAN takes 
 
 ## 1. One hop
 
-[The control loop](../docs/control-loop.md#one-hop-or-several) has the formula. This step by itself:
+[The control loop](../docs/first-wave.md#one-hop-or-several) has the formula. This step by itself:
 
 | | p99 before | after | wire bytes before | after |
 | --- | --- | --- | --- | --- |

@@ -50,3 +50,13 @@ The worst lane took 197. **Africa took 312, and so misses the aim of 220,** as o
 ## What it costs
 
 A new seat takes two packets for each member. In the fourth second after all 2,000 had started, that was 46 packets a second at the mean node. It was 28 once seats that are given up no longer caused those. A settled cluster sends one packet for each holder in 30 s.
+
+## Details at `72adb8e6`
+
+The manual leaves these out, since only a maintainer needs them.
+
+**A remote region** carries only some of the stripes. So a member whose feeder is over 40 ms of round trip away may take a *spare seat* of that stripe, and tells every member.
+Heads then serve it as they do the carriers, and it feeds its neighbours. Neighbours take turns, so that each stripe gets about one holder. A holder keeps its own feeder, which covers for the heads that do not serve it.
+
+A member may have no more seats in all, for its link, than the busiest carrier has, and at most 8 spare ones. A head serves the earliest spare seats of each stripe, up to a third as many as its carriers,
+and only while that stripe is within one seat's part of its share.

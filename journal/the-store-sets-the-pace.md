@@ -51,3 +51,16 @@ The protocol's tests now use `ModelLimit`, which runs the store's own rules. Whe
 
 Six went with the rule that they tested: the four `loose_blocks_...` tests of `joining.rs`, `a_set_that_the_disk_has_no_room_for_does_not_collect_the_rest_of_its_wave`, and `a_turn_ends_although_the_room_comes_and_goes`.
 The explorer's seed of bug 321 no longer tells its old story. `catching_up_stays_within_the_limit_in_whichever_order_the_blocks_come` covers its kind.
+
+## Details at `72adb8e6`
+
+The manual leaves these out, since only a maintainer needs them.
+
+The limit never refuses a live write. It may put off a *bulk* write, which is a set that was fetched long after its slot ([D8](../docs/node-rules.md#forks-and-durability)). A bulk write gets room in these cases:
+
+- It leaves a quarter of the headroom free, and room for witnesses. While the archive fails, it leaves at least four of the largest blocks, up to a quarter of the limit.
+- No move could make room, since the folder holds only its last segment and any files that stay for damaged blocks. Such files can thus take it over a small limit.
+- Live writes keep the folder over its limit, or the disk is nearly full. Bulk writes then get half of the space that moves free.
+- It is needed to catch up, nothing has moved for 30 s, and the disk is not nearly full. The wait is 2 s if the archive fails and the folder is over its limit already.
+
+A witness is bulk too if its set is, or if the disk has refused it before. It may take half of the room for witnesses, and does not wait for an archive that fails, or at a stop.

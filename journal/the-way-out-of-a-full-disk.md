@@ -34,3 +34,21 @@ the tip with no disk fault left. `store/full_xfs_restart.py`, which has no archi
 ## What is left
 
 The index never moves, so a disk that it fills stays full. A file system with copy on write sets nothing aside.
+
+## Details at `72adb8e6`
+
+The manual leaves these out, since only a maintainer needs them.
+
+Freeing a disk takes space first, so the store sets some aside beyond the end of the last segment. An ordinary write is refused unless it leaves all of this:
+
+| set aside | who may take it |
+| --- | --- |
+| 16 KiB, and 256 KiB if the node may forget | the records of a move to the archive, and of forgetting |
+| 32 KiB, room for the next checkpoint, and with an archive 1/256 of the disk, up to 4 MiB | that, a seal and a checkpoint |
+| 16 KiB, and 8 KiB for each of up to 1,024 blocks that are not rooted, but with an archive at most 1/16 of the disk | those, roots and prunes |
+| 32 KiB, and room for up to three of the largest blocks | those, and the next finalized block |
+| 72 KiB | those, and the records of signed slots, of the client's instructions and of leaders |
+
+If a write is refused and no segment can move, the node seals the last one and writes a checkpoint from the reserve. So a disk that filled during
+an outage of the archive frees itself afterwards. On such a disk, the witnesses that wait for a root are from then on held to 1/32 of its size.
+That lends the reserve to the file system, where another program may take it. So the room to root and prune the forks is kept back, up to 1/1024 of the disk.

@@ -141,3 +141,20 @@ time at under 99% of the nodes. The runs are of commits from `79e5b4b` on, or of
 | `slow-whales` | nine, at `53fb341` | none late, the worst block 99.4%; p99 from slot 13 is 179 to 387 ms on seven, and **493 and 496 ms** on seeds 908 and 910 | none late; 400 ms from slot 13 |
 | `sybils` | 25, 203, 206, 501, 502, 601 | **one block late, on seed 206** (96.8%); the slowest pairs of every seed take 0.8 to 1.1 s | none late |
 | `bad-neighbours` | 401, 601 | none late; p99 until connected 1,015 and 979 ms | none late; 1,500 ms |
+
+## Details at `72adb8e6`
+
+The manual leaves these out, since only a maintainer needs them.
+
+Probes show a node each member's round trip, and the loss. Every node probes 32 fixed validators, whose round trips give its position.
+A leader probes every member from 1.5 s before its slot, and counts one as *down* once its answer is 100 ms late.
+
+The answers also carry reports, each with the member's position and two more things:
+
+- Its *delivery* is the share of the first wave that reached it, in the second worst of the latest four slots.
+- Its *suspects* are the heads and relays that brought under 40% of what an average one did, over at least three slots. Suspicion lasts 30 to 50 s.
+
+Beyond what the loss calls for, neither gear sends more than the median member carries in a slot. In the lean gear, the number of heads balances the distance to the farthest one
+against the wait at the busiest link and the risk of depending on few.
+
+No direct copy goes to the next leader while the leader or the median member has a grant.

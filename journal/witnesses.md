@@ -108,3 +108,19 @@ These went, since a prune makes no witness and there are no spare pages: the con
 - `bad_sectors_in_a_lower_set_and_the_next_do_not_stop_a_prune`
 - `a_lower_witness_survives_bad_sectors_in_its_set_and_the_next`
 - `a_stop_on_a_full_disk_gives_a_spare_page_to_the_highest_witness_of_each_idle_version`
+
+## Details at `72adb8e6`
+
+The manual leaves these out, since only a maintainer needs them.
+
+- **E1.** A node that has two conflicting headers of a slot's leader makes a proof. It sends the proof on, stores it, and tells its client once that is durable.
+  - It writes a *witness* of every set that it takes or signs. That is the signed header if it has the set before, and otherwise a whole shred, as for a block's last set.
+  - It also writes a shred of each set that it does not take, if the signer may have led the slot and is within [its ration](../docs/threat-model.md#evidence).
+  - While the client has yet to name the slot's leader, it waits 4 s before it makes a proof. Without the slot's epoch it makes one only against the signer of two blocks that it holds.
+  - It keeps a slot's witnesses until it forgets the slot (D11), unless all are of the rooted block, or it has a proof against their signer that is not weak (E2).
+  - **No block is complete before the witness of its last set is durable.** The block's own commit carries it, so no queue can drop it.
+  - Nothing waits for any other witness, and those are [bounded](../docs/threat-model.md#evidence). The next block's sync makes one durable, and if no block comes, the node syncs within 1 s. If the disk refuses it, the node tells its client.
+  - It *notes* on disk who led a slot, wherever it could not work that out again. It keeps the note for ever, unless the slot's block is rooted, or the slot is forgotten and has no proof.
+    Once a fixed set has an end, a start adds the notes that its witnesses lack.
+  - It compares a slot's versions whenever one is completed, given up, dropped or rooted, when the leader becomes known, and when it starts.
+    No budget limits that. What peers merely show it is compared with the store within a budget for each peer, which pays only for the comparisons that leave no new evidence.
