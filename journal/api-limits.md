@@ -25,3 +25,7 @@ gets in beside a client that hoards streams.
 Threads wrote their log lines straight to standard error, so a pipe that nobody read stopped the packet thread. Lines now
 pass through a queue of 4,096 to a thread of their own, and are dropped and counted when it is full. Panics take the same
 path, since the default hook would block a dying thread for ever. The cost is that `kill -9` can lose the last lines.
+
+## The pace without a token
+
+Clients without the token share one pace: in a second, at most 500 health checks, 100 scrapes or 170 MB of blocks.

@@ -117,3 +117,12 @@ announced a map of its own, which supersedes the default one. That map is now he
 
 `steering.toml` made 76 and 81 blocks late on two seeds, beginning with its first jam. That has been mended, and `--explore` now draws
 these faults and `dead_pairs`.
+
+## What a scenario gives its attackers
+
+Sybils are many keys of one attacker. They stand in the city with most stake, declare the largest possible link, and behave honestly until a fault picks them.
+
+Liars (`lie = true`) act together. They claim to stand where they outweigh the honest members, accuse every honest relay, and tell their partners that they lack everything.
+
+A jammer has a link of 10 Gbit/s, and makes most validators relay its block to the next leader and to the poorest 15%, for one slot or for `for_ms`.
+With `sole_relay = true`, each of them sends to the victims directly. With `frame = true`, it makes the richest validators look like bad relays instead.

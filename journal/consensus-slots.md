@@ -127,3 +127,9 @@ Timed one by one, nearly every block took 7 to 10 ms either way. The library's f
 and only the first of gRPC's did. A round of repair now begins at once when the client names a block, and not 3 ms later. On a machine that ran nothing else, five runs at `a08209c` then gave 54 to 61 blocks a
 second through the library, and 64 to 80 through gRPC. No round is scheduled for the moment at which a peer's tip becomes old enough to show that a broadcast is over, so a
 block that is named just before then waits its whole 1.3 s.
+
+## What a replay remembers
+
+A replay reports as missing only slots that were opened since the node started. The node remembers 131,072 runs of them, and as many that you opened behind the root.
+Lanes share that, down to 8,192 each, and slots that you open without gaps, or with equal ones, take few runs.
+Those after a lane's root are always kept. A replay that needs a forgotten one fails with `OUT_OF_RANGE`.

@@ -161,3 +161,8 @@ left the next write after the bytes in doubt. And a set was forgotten, and so ap
 
 Any damage used to excuse every failed read, and the loss of the root or an epoch, for the rest of the run. Now a block may be called damaged only if its
 slot was, and only until it has been read whole again. The root goes only with a damaged state, and an epoch only with a damaged epoch.
+
+## What it assumes
+
+One node never loses its data, and clients make only mistakes that a node can survive. Blocks are small, clocks are right, and each thread's step is atomic.
+So the explorer finds no race within a step, and no fault of sockets, gRPC or a real file system.

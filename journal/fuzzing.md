@@ -1,6 +1,6 @@
 # What fuzzing and reading found
 
-[`docs/testing.md`](../docs/testing.md#fuzzing) describes the targets.
+[The last section](#the-targets) describes the targets.
 
 ## The runs
 
@@ -80,3 +80,17 @@ Each target ran for ten minutes on a busy machine, built with the stable toolcha
 At `0a78825` each of the eight targets ran for ten minutes on a stable toolchain, and none failed. On that busy machine `protocol` made only 5,354 runs, and `following` 21,292.
 
 At `2ac8c42` and again at `dce9fa4`, each target ran for ten minutes. All passed but `protocol` in the second run, which found [bug 320](bugs/320-a-shred-was-sent-twice-under-map-2.md).
+
+## The targets
+
+| target | input | asserts, besides that nothing panics |
+| --- | --- | --- |
+| `datagram`, `message`, `proof` | what anyone can send | Each has one encoding, a relay map gives sound trees, and no false proof verifies. |
+| `config`, `scenario` | validator files, epochs and scenarios | A file that is accepted can be used. |
+| `stored` | a witness, or a block from a client's store | It reads back as it is written. |
+| `store`, `migration` | harms to a present or an old data folder | No wrong block or root comes out. |
+| `protocol`, `stripes` | up to 100 steps by hostile peers, the client, the disk and the clock | The requirements on integrity, signing, relaying and pruning hold. |
+| `bookings` | requests and answers of hostile peers, restarts, and a failing file | No slot is booked for two references, or signed unbooked. |
+| `following` | what hostile upstreams and followers send | The feed policy holds. |
+
+`protocol` plays each input with and without one-hop blocks, and `stripes` with one lane and with two. Both are slow, so their search is shallow.

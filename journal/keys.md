@@ -62,3 +62,8 @@ A scan of the writable memory of a running `kestrel node` with a remote signer f
 
 - A node holds one transport secret, so replacing the key takes a restart at about the epoch's start.
 - Memory is not locked, and copies on a stack or inside the TLS library are not wiped.
+
+## A record's stamp
+
+A signer adds a stamp to the first line of each record, by which it tells the file from a copy. An operator writes the line without one.
+So a backup that is made between an edit and the signer's next start cannot be told from the original, and can have a slot signed twice.

@@ -39,3 +39,9 @@ One of them is killed, and loses power in two ways, before every step of a migra
 A wrong guess: the first test expected a witness of every pruned block. Format 4 kept none.
 
 The count of saves, and leaving out set-aside blocks, lost epochs and the marks on proofs, were mistakes: see bugs 707, 763, 764, 785 and 838.
+
+## What it keeps and refuses
+
+It builds the copy in `migrating`, beside a note with a hash of each file that it has read or made, and elsewhere removes only files that match that note. If the folder has changed since an interruption, the copy begins anew.
+It refuses a folder that is damaged, has lost an epoch, has a block that an epoch has set aside, or has an old `identity` beside a new log.
+An epoch that was stored without an end governs only its first slot, until it is given again with one.

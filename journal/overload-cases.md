@@ -1,7 +1,7 @@
 # The cases of overload, and the figures before the control law
 
 Three designs for overload ([1](overload.md), [2](congestion.md), [3](turns.md)) each passed the cases that were written after them. So the cases for the fourth come first.
-They are in [`scenarios/overload`](../scenarios/overload), and [the manual](../docs/scenarios.md#loads-and-windows) defines the figures. This page has what the old detectors make of them.
+They are in [`scenarios/overload`](../scenarios/overload), and [`delivery.rs`](../crates/check/src/report/delivery.rs) defines the figures. This page has what the old detectors make of them.
 
 Every figure is from the simulator, on **one seed**, so single cells may move a good deal. The grid and the harmless cases are of commit `1b3b67d2`, built with the dev profile:
 
@@ -146,3 +146,13 @@ Nothing may be refused, cut, *held* for over 200 ms, or *late*. A slow, starved 
 
 There is no figure for a vote's wait, since scenarios send no votes, and no case of a slow or hung disk, or of a leader that ignores its own node's refusal. Nothing here ran on real processes.
 Whether the network can carry `third-lies`, whose liars also relay nothing, is not known.
+
+## The commands
+
+| command | runs |
+| --- | --- |
+| `just overload capacity` | a search for the highest steady load with a p99 under 300 ms, behind each of six limits, with one lane and with 16. It raises the figures in `capacities.json`, and never lowers them |
+| `just overload grid` | each of those at 0.9, 1.2, 2 and 4 times its capacity, twice, with a rest between |
+| `just overload harmless` | loads that the network carries, under faults that must not cause a refusal |
+
+A pattern picks cases, as in `just overload grid policer/16 --seeds 7 8 9`. `--set blocks.client=heeding` changes a key in all of them, and `--commands` prints how to run each alone.

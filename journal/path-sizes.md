@@ -83,3 +83,11 @@ The manual leaves these out, since only a maintainer needs them.
   uses the lesser without a proof, unless a trial has failed on it. The node then tries one more path every 10 s, and draws a new sample if that or any other fails.
 - **W9.** A node checks its paths in turn, and any whose `Receipt`s show that over half of the datagrams are lost. It lowers a path to 1,232 if 16 trains of short probes come back whole before one long probe does.
   If half of a sample of its paths need that, it lowers its `largest` for all. If most paths pass lone probes and lose batches, it stops batching.
+
+## The probes' times
+
+A node reads its interface's MTU every 5 s, and tells its peers if that is small. A hop in between is found by probes: every 10 s, a node checks eight of its paths in turn, and any path on which most datagrams are lost.
+If most of those need a smaller size, it takes the hop for its own, and tells every member. So blocks can be late for up to about 13 s after a hop narrows in silence.
+
+Some kernels take a GSO batch and then spoil it, so the same check compares batches with lone datagrams. While most paths lose only batches, the node sends without GSO.
+It finds that about 3 s after it first hears its peers, or within 25 s of a later change.

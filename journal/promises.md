@@ -208,3 +208,65 @@ The documents now promise less than the list in these places, besides the known 
 | P83, P88 | `OpenSlot` and `AddEpoch` fail for a slot that the root has passed, while the chain's index is damaged there and cannot be mended. |
 | P89 | A late epoch without `last_slot` voids a block or a proof that a later epoch might allow only if the call says that it is the latest. Otherwise it is refused, so a client that replays such epochs oldest first can stay behind (P86, P88). |
 | P33, P101 | A piece of `StreamBytes` may come twice. A silent signer's block may fail as too late, if the node has not listened for 1.25 s without a pause. |
+
+## The checks of each promise
+
+A bare name picks Rust tests for `just test NAME`. The others go after `just audit -k` or `just trials -k`. Codes such as I5 are requirements of [the protocol](../docs/protocol.md) and of [a node](../docs/node-rules.md).
+Each promise holds within [the known issues](../docs/known-issues.md).
+
+### The five main promises
+
+| | promise | checks |
+| --- | --- | --- |
+| 1 | A complete block is exactly the signed bytes, on disk. Every shred is checked, and versions are never combined (I1 to I5, I7). | `each_kind_of_bad_shred`, `versions_are_never_combined`, `a_badly_coded_block_is_invalid`, `complete_only_once_the_store_has_synced`; audit: `hostile`, `trust` |
+| 2 | Every full node reports a leader that signs two versions, with a proof that it keeps. No honest leader is accused (E1 to E4). | `one_shred_to_one_node_convicts`, `versions_that_the_leader_keeps_apart`, `proofs_reach_a_node_that_was_away`, `a_proof_in_the_leaders_name`; audit: `equivocation` |
+| 3 | At 15% loss with a tenth down, 99% of nodes complete each block within 1 s without repair. The rest repair it or report it missing within 3 s (T1). Links and processors must be able to carry the stream. | `promises::`, `when_every_acknowledgement_is_lost`, `a_node_that_hears_nothing`; audit: `through_loss` |
+| 4 | Late and duplicate shreds change no completed block (I6). | `late_and_duplicate_shreds_change_nothing`; audit: `late_and_replayed` |
+| 5 | A restart keeps the rooted chain. Only losers are pruned, and only after the root moves (D1, D2). | `losers_are_dropped_only_once`, `the_root_and_its_ancestors_are_never_pruned`; audit: `every_fault`, `twenty_forks` |
+
+### Disks and restarts
+
+| | promise | checks |
+| --- | --- | --- |
+| 6 | What was confirmed survives a kill, a power cut and a failed sync. | `a_power_cut_at_any_step`, `random_faults_of_every_kind`; trials: `power_cuts` |
+| 7 | Damage is never returned or served, and is fetched again (D3). | `one_bad_sector_anywhere`, `a_damaged_block_is_fetched_again`; audit: `storage` |
+| 8 | On a full or unmounted disk a node claims nothing falsely, and recovers. | `on_a_full_disk_a_node_relays`; audit: `full_disk`, `mounts` |
+| 9 | A node on an old or empty disk catches up. Until then it is not ready, and denies no final block (D4 to D6). | `currency::`, `a_block_is_denied_only_when_the_root`; trials: `lost_disks` |
+| 10 | A node can join at any final block, and fill in the chain before it (D7). | `a_node_starts_from_a_named_block`; audit: `joining` |
+| 11 | A block leaves the disk only once the node's own archive has it. Catching up keeps to the disk's limit (D8). | `no_local_copy_goes_until`, `a_node_catches_up_from_far_behind_within`; audit: `archive` |
+| 12 | Recovery and migration can be interrupted, and lose nothing that was sound. | `what_a_recovery_has_kept`, `every_old_format_comes_over_whole`, `leaves_the_old_folder_or_the_new` |
+
+### Keys and operators
+
+| | promise | checks |
+| --- | --- | --- |
+| 13 | Given true floors, a node never signs a slot twice, whatever its disk or clock (L1, S3). If it books, that holds for any floors and copies (B1 to B5). | `bookings::`, `a_restart_cannot_have_a_slot_signed_twice`, `a_restored_disk_signs_no_slot_twice`; audit: `signed_twice` |
+| 14 | A signer may be slow or down, and `kestrel sign` signs no slot twice. A transport key signs no block, and can be replaced. | `a_failing_signer`, `an_epoch_replaces_a_stolen_transport_key`; audit: `a_signer_never`, `a_stolen` |
+| 15 | One command makes a spare the validator, and no slot is signed by two hosts. | `no_faults_of_hosts_signers_and_keepers`, `no_slot_is_signed_twice_whatever_is_killed`; trials: `failovers`, `handovers` |
+| 16 | A node that learns that its key is in use twice stops signing, and says so (M4). | `a_node_stops_signing_once`, `believe_in_a_twin`; trials: `by_mistake` |
+| 17 | A validator that moves gets blocks within 5 s. Peers use only an address that has answered (M1 to M3). | `a_move_takes_under_five_seconds`, `a_strangers_address_gets_only`; trials: `moves` |
+| 18 | SIGHUP reloads feeds, upstreams, credentials and the log level. A bad file changes nothing. | `a_bad_file_changes_nothing`, `a_new_token_ends`, `a_new_certificate`; trials: `reloads` |
+| 19 | Over TCP, changes need the token. Beyond loopback, every call needs it and TLS. | audit: `need_the_token`, `beyond_loopback` |
+| 20 | A full node names other settings, another wire format, a slow link and a narrow path (D10). | `a_node_with_other_settings_says_so`, `a_member_with_another_wire_format`; audit: `much_slower`, `narrow_hops` |
+
+### Clients
+
+| | promise | checks |
+| --- | --- | --- |
+| 21 | Each lane keeps the five promises. A cut's held tips are saved at once, and a dead lane holds back no other. | `lanes::`; trials: `lanes`, `power_cuts` |
+| 22 | If slots follow consensus, exactly the opened slots get a verdict, and clocks need not agree (S1 to S5). | `every_opened_slot_and_no_other`, `nodes_whose_clocks_are_minutes_apart`; audit: `consensus` |
+| 23 | An epoch changes the validators without a restart. A block that its slot's leader did not sign is voided (I8). | `nothing_slips_past_a_late_epoch`, `opening_a_slot_late_voids`; audit: `churn`, `epochs` |
+| 24 | A node fetches the version that consensus names (T3). | `a_block_that_the_chain_needs`, `the_one_peer_that_has_a_block`; audit: `partition` |
+| 25 | A subscriber resumes with no gap, and a slow one stops nothing. A range of blocks is whole, or ends with an error. | `deliveries::`; audit: `resume`, `never_reads`; trials: `outages` |
+| 26 | A transport delivers the signed bytes with no disk, as [its guide](../docs/transport.md) says. | `transport::`; trials: `outages` |
+| 27 | A vote cannot be forged, arrives at most once, and passes waiting shreds. | `votes::`; trials: `outages` |
+| 28 | A follower gets every block, and fails over. A node feeds only whom its policy allows (F1 to F6). | `a_chain_of_followers`, `by_default_a_node_answers_no_stranger`; audit: `following`, `a_feed_goes` |
+
+### The network
+
+| | promise | checks |
+| --- | --- | --- |
+| 29 | Datagrams are as the protocol specifies, and fit any MTU from 1,280 to 9,000. | `path_sizes`; audit: `vectors`, `wire`, `fit_every_interface`, `narrows_under_load` |
+| 30 | No peer or stranger can use up a node's memory, disk or link, or aim much traffic at a third party (R6, T4). | `endless_versions_of_a_slot`, `a_greedy_asker`, `an_address_that_never_answers`; audit: `flood`, `outnumbered` |
+| 31 | An overloaded node says so, and catches up. Leaders of an overloaded network slow down (O1 to O4). | `a_node_with_half_the_link_or_processor`, `an_overloaded_network_delivers_most` |
+| 32 | Memory does not grow with the chain or with the epochs (D9). | `long_chain::`, `do_not_grow_with_the_epochs` |

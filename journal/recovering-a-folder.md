@@ -53,3 +53,9 @@ A restored backup parts from the original with its first write, so the archive c
 lead to, or else the one with the latest root. After an object that contradicts the folder, or beyond its files if an earlier segment has objects of two lines, its line goes on only where a tag or a record proves it.
 From the other lines it takes the signed slots, floors, epochs, witnesses, notes of leaders and proofs, of which a weak one gives way to any other. It then copies in their blocks and roots, as far as those
 fit the chain or are final and before its start, which writes them to the archive again. A final block of which only a record is left is rooted as damaged, and fetched again. A node can start once that copying has begun, but not before.
+
+## Limits
+
+- If `kestrel recover` finds a pruned fork but the record of its prune is lost, the fork reads as damaged until the root is named again. It looks just like a fork with zeroed sectors.
+- If a block of the chain is in neither the backup nor the archive, `kestrel recover` keeps the later root. The final blocks before the gap can be read, and are rooted again once filling in has fetched the missing one.
+- `kestrel recover` of 0.2.0 refuses a folder that books or has forgotten, but may change its `head` first. The present `recover` mends that.

@@ -12,7 +12,14 @@ every node would then fail to catch up, through no fault of the protocol.
 - *A script.* Shredding is deterministic and the faults are known, so the chain can be worked out from the seed. The same
   code serves all three ways of running, and the checker knows every id and hash before the run starts. Chosen.
 
-**The rule** is in `docs/scenarios.md`. It errs toward not building on a block, because the two mistakes are unequal. A
+**The rule** is to build on a block, and later root it, only if all of these hold:
+
+- The block is whole, well coded, and not a jam or built on a made-up parent.
+- Its leader has no fault from the slot's start until 3 s after the block should have left.
+- The leader has had time to recover from earlier faults: at least 3 s, and the time to fetch what it missed.
+- Some node that can get the block never loses its disk or fails for good.
+
+It errs toward not building on a block, because the two mistakes are unequal. A
 block that is passed over is still published, measured and pruned. A block that is wrongly relied on fails the run. So
 the script builds on a block only if its leader stays up for 3 s afterwards, long enough to serve repair. It also
 assumes that a leader catches up after a fault at 200 Mbit/s rather than the promised 320.

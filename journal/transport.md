@@ -46,3 +46,18 @@ Once a later slot was open, a fetch took 10 ms for 10 kB.
 
 Now the parent of a block that had to be asked for is fetched at once. A restarted node that had opened no slot walked back 60 blocks in 3.0 s: 1.3 s for the first, and then a median of 55 ms for 2 MB and 11 ms for 10 kB.
 Asking at once for every block was not tried, since engines fetch each proposal by its id while the trees are still bringing it, and that would send most blocks twice. So the first fetch still waits.
+
+## The bounds on memory
+
+Each set of a block counts as its bytes, padded to whole KiB, and 2 KiB more.
+
+Unfinished blocks have room for three largest blocks in each lane, 32 MB or half a second of the stream, whichever is most. Beyond that, the node drops those of slots that are no longer live.
+While it cannot keep up with its packets, it drops live ones too, and gives half of the room to the blocks that it sends. A block that was dropped can be fetched.
+
+The unread answers to `FetchBlock` share 32 MiB, beside a buffer for each. One that has lost its room fetches its block again when you read on, so give the call a deadline.
+
+## When a block counts as sent
+
+A block counts as sent once its whole first wave has left the kernel, or most of the peers that report to the leader have the block. The second takes a round trip more, and is the usual case at a very busy node.
+If the kernel has no room for some of the wave, or still holds it after 2 s, the call fails with `NotSent` (`UNAVAILABLE`). The block is signed all the same, and peers can fetch it while the node runs.
+What a queue drops on the way is lost like any packet, and the leader makes up for heavy loss only while it runs.

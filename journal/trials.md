@@ -2,7 +2,7 @@
 
 **The problem.** The audit had no lanes, transports or votes, and never tore a write. The scripts that had tried those were outside the
 repository, so nobody else could run them. The list of promises had grown to 118, and the breakages had not run since the code was split into layers.
-The author of this check wrote none of the product. [The list](../docs/testing.md#the-promises) now has 32 entries. Most were merged, and those that were only figures of speed went.
+The author of this check wrote none of the product. [The list](promises.md#the-checks-of-each-promise) now has 32 entries. Most were merged, and those that were only figures of speed went.
 
 ## How to check lanes
 
@@ -90,3 +90,16 @@ These were checked by reading.
 | [the audit's races](races-in-the-audit.md) | Most are as strict. Three are weaker, though the old ones asked for more than is promised: `do_not_connect` sends no burst, `smaller_than_the_chain` has no speed bound on its set-up, and `at_every_height` measures memory after a longer warm-up. |
 | [the Rust tests' races](races-in-the-rust-tests.md) | Their assertions are as strict, and `filling_in_waits` is stricter. A guide has more time, but none is promised. |
 | the tests of bugs 351 and 590 | **Both passing forms are weaker,** and the old ones were right to fail. Each strict form is now a marked test of an open bug. 351's "seven of ten" has no slack, since only 13 of 20 seeds hold. |
+
+## What each trial does
+
+| `just trials -k` | what is done under load |
+| --- | --- |
+| `outages` | Full nodes and transports are killed, paused and cut off. A leader dies in mid-block, and then all nodes die at once. |
+| `lost_disks` | At 15% loss a leader equivocates, and nodes return on old and empty disks or join late. |
+| `power_cuts` | Three nodes are killed about 650 times in each of four runs, also while they start. Syncs fail, and unsynced sectors are lost at random. |
+| `operations` | Validators move, spares take over while both hosts' engines go on publishing, and configs are reloaded. |
+| `tides` | Bursts of load make nodes take several shards and give them back, and faults fall on both moments. |
+
+The first two run on seven clusters of 6 to 16 validators, with 1, 4 or 16 lanes, both schedules, and blocks of 0 bytes to 8 MB.
+`--seeds N` runs each N times. With too few cores the nodes are overloaded, and a trial fails because its ledger stops growing.

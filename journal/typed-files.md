@@ -33,3 +33,8 @@ Numbers have one form. Allowing decimals made a new way to misread a file: with 
 A script rewrote eight files in 254 ways, as spreadsheets, Windows and typing do: a stake file, a latency file, a scenario, a validator file, an epoch, a config, a key and a token.
 It found two faults in the first version, both now fixed. `data_dir = ""` was taken for the config's own folder, and a latency file took `FRANKFURT` and `Frankfurt` for two cities.
 The rest worked, or were refused with the line or the value.
+
+## Looking names up
+
+A start or a reload waits up to 3 s for all host names. A name is then looked up every 3 s for as long as it does not resolve to one address. Its validator counts as down meanwhile, and is shown in `100::/64`.
+If a machine resolves its own name to loopback while its peers are elsewhere, the node takes the address from which it reaches them.

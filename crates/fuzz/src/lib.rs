@@ -1,7 +1,7 @@
 //! Fuzz targets. Each takes any bytes, and panics only if it has found a bug.
 //!
 //! The targets are ordinary functions, so `cargo test` replays the inputs under `corpus/` on a
-//! stable compiler. `fuzz/run` hands them to libFuzzer, and `docs/testing.md` says what that has
+//! stable compiler. `fuzz/run` hands them to libFuzzer, and `journal/fuzzing.md` says what that has
 //! found.
 
 mod bookings;

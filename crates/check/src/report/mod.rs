@@ -1,7 +1,7 @@
 //! The result of checking a run: as JSON for programs, and as a summary for the terminal.
 //!
 //! Most figures are taken over *pairs*. A pair is one block and one live node that should receive
-//! it. `docs/scenarios.md` defines every figure. A figure is `None`, and `null` in JSON, if there
+//! it. `docs/scenarios.md` defines the terms. A figure is `None`, and `null` in JSON, if there
 //! was nothing to measure, or if a percentile falls on a pair that never completed.
 
 mod breakdown;
