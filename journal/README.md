@@ -7,7 +7,8 @@ guesses. The pages are history. Their figures belong to the commits and machines
 
 [`bugs/`](bugs) has a page for each bug that has been fixed since `cfd07c8`.
 
-The [glossary](../docs/glossary.md) explains the terms. Older pages say *view* for what is now a relay map.
+The [glossary](../docs/glossary.md) and [its sequel](terms.md) explain the terms. Older pages say *view* for what is now a relay map.
+A *tester* or a *second reader* in these pages is a language model that did not write the change, and not a person.
 
 ## The protocol
 

@@ -58,3 +58,49 @@ Every header is still sent to four peers. With 40 nodes and 40 slots of that sce
 `formats`, twelve tests of `trees` (now `duty`) and the test of `LedSlots` moved to the broadcast with their names and bodies. No test was removed or rewritten.
 About twenty files that test only waves, partners and addresses are still in `protocol`. Their network is built on the full node, and
 without its polls they would run on other random streams. Moving them needs one network for both kinds of node.
+
+## Details at `72adb8e6`
+
+The manual leaves these out, since only a maintainer needs them. Unless a path names its crate, it starts at `broadcast/src`.
+
+| the broadcast gives out | the ledger then | and tells the broadcast |
+| --- | --- | --- |
+| `Set`, and `Whole` after a block's last | writes them | `claim` when it takes the block, and `have` once that is on disk |
+| `MaySign`, before this node signs a slot | records the slot | `permit` |
+| `Asked`, for a peer's request that memory cannot answer | has the store read the set | the reply |
+| `Conflict`, a proof that it has checked and pushed to peers | stores the proof | |
+| `Stray`, for evidence that memory cannot settle | compares it with the store | `have_proof`, if that makes a proof |
+
+The ledger also says which blocks it wants by id, and calls `forget_below` as the root moves.
+
+A wave takes these steps:
+
+| step | where |
+| --- | --- |
+| A coming leader probes the members. | `feedback/probing.rs` |
+| It chooses the zones, the heads and the number of shreds. | `leader/routing/` |
+| It codes the sets, has them signed, and sends the first wave. | `leader/publication.rs`, `leader/send/first_wave.rs` |
+| Members tell their partners what they lack, and are pushed that. | `partners/statuses.rs`, `pushes.rs` |
+| The leader sends more of what its echo lacks. | `partners/echo.rs`, `leader/send/laps.rs` |
+| Each node measures what it carries, and leaders keep to the median grant. | `link/src/law`, `leader/shares.rs`, `admission.rs` |
+| Each member judges the first wave, for its next report. | `feedback/outcome.rs`, `suspects.rs` |
+
+A root takes these:
+
+| step | where |
+| --- | --- |
+| The client names a block. The node is not ready until it has that block and its ancestors. | `ledger/src/ledger/on_root.rs`, `ledger/src/readiness/mod.rs` |
+| If blocks are lacking, their headers are traced backwards. | `ledger/src/chain/trail.rs`, `ledger/src/sync/plan.rs`, `broadcast/src/fetch/stretches.rs` |
+| The oldest of them are fetched, as fast as the store takes them. | `broadcast/src/fetch`, `ledger/src/chain/bulk_queue.rs` |
+| Each connected stretch is written as the root, and only then are the losing forks pruned. | `ledger/src/chain/finality`, `pruning.rs` |
+
+| what | where |
+| --- | --- |
+| An epoch gives each new key an index, by which every table is kept. | `link/src/cluster/epoch.rs`, `directory.rs` |
+| Two validators agree on the key for their packets' MACs. | `link/src/cluster/auth.rs` |
+| An epoch or an opening says who leads, and voids the blocks of others. | `ledger/src/ledger/on_leaders.rs` |
+| A leader has its slots booked, and books those of others. | `broadcast/src/booking`, `node/src/keeper_file.rs` |
+| A validator announces a new address. | `link/src/moves` |
+| A hot spare takes over, or a node finds its key in use twice. | `node/src/takeover/tenure.rs`, `node/src/driver/key_watch.rs` |
+| A follower greets its upstreams, and chooses a feed. | `follow/src/upstreams.rs` |
+| An upstream admits it, and pushes it each set. | `follow/src/admission.rs`, `leases.rs`, `feed.rs` |

@@ -86,7 +86,7 @@ So the tail stays, except on full links. Dropping it would have flattered this b
 
 ## What failed, and wrong guesses
 
-- **Huge pages gained 0.6% and 1.4%,** side by side with glibc's `hugetlb=1`, and took 25 MB more. The study had 4 to 7%. This machine's host probably backs them with small pages.
+- **Huge pages gained 0.6% and 1.4%,** side by side with glibc's `hugetlb=1`, and took 25 MB more. A prototype had 4 to 7%. This machine's host probably backs them with small pages.
 - **Sharing a shard's sends with idle shards costs the node of most stake 29%:** 435 ms against 339, if a shard keeps up to 3 ms of sending. But the p99 is then 29 ms and not 9, so it was left as it is.
   About two fifths of the time for writing datagrams is spent at loads, probably from the other core's cache.
 - I expected the waits for memory to go once they overlapped. The prefetch of rows then took 2% by itself, since a core can have only so many misses under way.
