@@ -2,7 +2,7 @@
 
 ## The problem
 
-Nearly every ledger has a block store. It could not have the broadcast without a folder, a chain and roots, and every block waited for its sync: 46 ms with syncs of 10 ms, against 7 ms with none, in a trial of embedding the node.
+Nearly every ledger has a block store. It could not have the broadcast without a folder, a chain and roots, and every block waited for its sync: 46 ms with syncs of 10 ms, against 7 ms with none, in an early measurement.
 
 ## How the node runs without a ledger
 
@@ -18,7 +18,7 @@ Only the last was built. A `Node` dereferences to a `Transport`, so programs kee
 
 ## Serving from the client's store
 
-The first design asked for a trait with `get(id)`. That cannot work, since a peer asks for a set by the set's id, and only the last set's id is the block's. A set's id does name its slot, so the client is asked by slot and lane.
+The first proposal asked for a trait with `get(id)`. That cannot work, since a peer asks for a set by the set's id, and only the last set's id is the block's. A set's id does name its slot, so the client is asked by slot and lane.
 It is a stream of requests and not a trait, because the same form then suits async code and gRPC, and no thread of the node waits for the client.
 
 ## Slow readers
