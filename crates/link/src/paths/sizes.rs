@@ -93,6 +93,11 @@ impl Sizes {
         self.largest().min(path.told.min(path.found.max(self.presumed(path))).into())
     }
 
+    /// The most bytes in a datagram between two ordinary members, as far as this node's survey shows.
+    pub fn common(&self) -> usize {
+        self.largest().min(USUAL_SIZE.max(self.surveyed.into()))
+    }
+
     /// The size that the surveys at both ends of a path give it, or 0.
     #[inline]
     fn presumed(&self, path: &Path) -> u16 {

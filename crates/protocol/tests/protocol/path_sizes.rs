@@ -1,5 +1,7 @@
 //! Each path finds the size of datagram that it carries, and blocks pass at every size.
 
+use std::collections::BTreeMap;
+
 use kestrel_protocol::{
     Counter, GREATEST_SIZE, LEAST_SIZE, Message, USUAL_SIZE, ValidatorFile, ValidatorIndex,
 };
@@ -8,7 +10,7 @@ use kestrel_shred::BlockRef;
 use crate::followers::{follower, open_net};
 use crate::narrow_paths::{is_of_a_check, watching};
 use crate::net::*;
-use crate::traffic::message;
+use crate::traffic::{first_wave_shred, message};
 
 const WIDE: usize = usize::MAX;
 
@@ -224,4 +226,28 @@ fn sites_that_are_jumbo_only_within_presume_nothing_between_them_and_probe_littl
     let jumbo = checks.map(|it| it.body.wire_len()).filter(|&len| len > USUAL_SIZE);
     let bytes_per_second = jumbo.sum::<usize>() / 80 / 60;
     assert!(bytes_per_second < 3000, "{bytes_per_second}");
+}
+
+#[test]
+fn on_jumbo_paths_a_streamed_block_leaves_in_sets_that_fill_a_datagram() {
+    const SET: usize = 128 * 1024;
+    let mut file = ValidatorFile { slot_ms: 200, ..with_links(64, 10_000) };
+    (file.protocol.fanout, file.protocol.direct) = (8, false);
+    let mut net = watching(Net::new(file));
+    (0..64).for_each(|node| net.set_mtu(node, 9000));
+    net.run(5000);
+    assert!(jumbo_paths(&net, |_, _| true) > 64 * 63 * 9 / 10);
+
+    net.record();
+    let slot = net.cluster.schedule().running_slot(net.now).unwrap().0 + 1;
+    let block = net.stream(slot, &bytes(16 * SET, slot), SET);
+    net.run(300);
+    assert!(net.nodes.iter().all(|node| node.completed(block) == Some(false)));
+    let mut left_at = BTreeMap::new();
+    for sent in net.recorded().into_iter().rev() {
+        left_at.extend(first_wave_shred(&sent.body).map(|it| (it.number, sent.at)));
+    }
+    for first in [0, 8] {
+        assert!(left_at[&(first + 7)] < left_at[&first] + ms(2), "{left_at:?}");
+    }
 }

@@ -7,13 +7,17 @@
 //! may not carry a burst.
 //!
 //! A [fast](is_fast) stream has no idle time, and fills a tree's sets within milliseconds. It always waits for them.
+//!
+//! On jumbo paths any stream waits for the sets that fill a datagram, to its very end. That saves a third of all
+//! packets, and delays the end by the time that those sets take to send. See journal/full-size.md.
 
 use std::time::Duration;
 
 use kestrel_link::io::env::Env;
+use kestrel_link::io::outputs::Outputs;
 use kestrel_link::rate_limiter::Rate;
 use kestrel_link::time::{Time, ms};
-use kestrel_shred::Slot;
+use kestrel_shred::{PAYLOAD_BYTES, Slot};
 
 use super::first_wave::FirstWave;
 use crate::leader::admission::Admission;
@@ -51,6 +55,7 @@ impl Hold {
     pub(in crate::leader) fn until(
         &mut self,
         env: &Env,
+        out: &Outputs,
         wave: &mut FirstWave,
         publication: &Publication,
         Admission { outlook, links, .. }: &Admission,
@@ -69,16 +74,20 @@ impl Hold {
         let each = wave.time_per_set(env).max(gap / 2);
         // Heads that serve everyone make runs of a single set's shreds. Links at their limit would take a run for a queue.
         // And nothing foretells the end of a block that ends before its slot.
-        let may_hold = settings.uses_relays(env.cluster.epoch(wave.slot).members().len())
-            && !(links.is_limited() || links.fears_bursts)
-            && !outlook.comes_whole;
-        let may_grow = may_hold && held < longest.min(shared - sent % shared);
-        if may_grow && wave.is_fast() {
-            let until = *self.since.get_or_insert(env.now) + FAST_TREE;
+        let may_fill = settings.uses_relays(env.cluster.epoch(wave.slot).members().len())
+            && !(links.is_limited() || outlook.comes_whole)
+            && held < longest.min(shared - sent % shared);
+        let may_grow = may_fill && !links.fears_bursts;
+        // A head of a stripe takes too few sets at once to fill a datagram.
+        let filling =
+            if env.cluster.uses_stripes() { 1 } else { out.sizes.common() / PAYLOAD_BYTES };
+        if (may_grow && wave.is_fast()) || (may_fill && held < filling) {
+            let longest = if wave.is_fast() { FAST_TREE } else { LONGEST_HOLD };
+            let until = *self.since.get_or_insert(env.now) + longest;
             if env.now < until {
                 return Some(until);
             }
-        } else if may_grow && gap > each {
+        } else if may_grow && filling == 1 && gap > each {
             let to_come = settings.coding.sets(outlook.likely_bytes).saturating_sub(given) as u32;
             let end = env.schedule().end(wave.slot).min(env.now + gap * to_come);
             let catching_up = (3 * each * held as u32).mul_f64(gap.div_duration_f64(gap - each));
