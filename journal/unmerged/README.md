@@ -6,4 +6,3 @@ Apply each with `git apply --3way`.
 | --- | --- | --- |
 | `standing-maps.patch` | A relay map that stands for up to four slots of one leader. | [It lost](../standing-maps.md): it saves a tenth of a leader's time at best, and nothing by default. |
 | `pace.patch` | A node measures its own link, and paces its bursts at that rate. Repair spares the running leader, and a flooded new process keeps to its grant. | It halves votes' waits and the cost of one failure, but [fault tests fail with it](../uplink.md#why-it-is-not-merged). |
-| `rebuilt-before-the-map.patch` | Fixes [bug 2580](../bugs/2580-rebuilt-before-the-map.md): a set that was rebuilt before its relay map came waits for the map. | With it, trials of a minute hold. It changes simulated traffic, no seeded test has run with it, and it has no test of its own. |

@@ -1,13 +1,14 @@
-//! Packets that came too early: before their relay map, before their set's header, or while a job has their set.
+//! Packets that came before their relay map or their set's header, and sets that were rebuilt before their map.
 //!
 //! They are kept for a moment, and handled again when what they wait for arrives. A header comes by
 //! itself, with the set's next whole shred. A relay map is announced only once, so a node that
 //! missed it asks those who sent it shreds under that map (R1).
 //!
-//! Only an authentic packet or a job begins a wait. Bare shreds may then join it unvetted. Those have places of
+//! Only an authentic packet begins a wait. Bare shreds may then join it unvetted. Those have places of
 //! their own, so forgeries can only make the genuine ones take the authentic way.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use kestrel_link::cluster::epoch::ValidatorIndex;
@@ -16,7 +17,7 @@ use kestrel_link::io::port::Port;
 use kestrel_link::time::{Time, ms};
 use kestrel_link::wire::packet::{Packet, UnhashedBarePacket};
 use kestrel_link::wire::relay_map::RelayMapId;
-use kestrel_shred::{SetId, Slot};
+use kestrel_shred::{CodedSet, SetId, Slot};
 use rustc_hash::FxHashMap;
 
 use crate::unvetted::Unvetted;
@@ -24,6 +25,9 @@ use crate::unvetted::Unvetted;
 /// Any sender may use the first this many places. As many again are divided equally among the
 /// members, so that a sender who invents maps or sets cannot shut the others out.
 const COMMON_PLACES: usize = 8192;
+
+/// So many rebuilt sets may wait, which is a block of 8 MB. They take 18 MB.
+const MOST_REBUILT: usize = 64;
 
 const LONGEST_WAIT: Duration = ms(1000);
 
@@ -43,6 +47,8 @@ pub(crate) enum Awaited {
 pub(crate) enum Waiting {
     Packet(Packet),
     Unvetted(Unvetted),
+    /// A set that was rebuilt before its map came, and whether its first wave sufficed.
+    Rebuilt(Arc<CodedSet>, bool),
 }
 
 /// The packets that wait for one thing, and when the first of them came.
@@ -52,11 +58,18 @@ struct Group {
     /// The sender and the MAC of each, so that a second copy takes no second place.
     seen: BTreeSet<(ValidatorIndex, u64)>,
     unvetted: Unvetted,
+    rebuilt: Vec<(Arc<CodedSet>, bool)>,
 }
 
 impl Group {
     fn new(since: Time) -> Self {
-        Self { since, packets: Vec::new(), seen: BTreeSet::new(), unvetted: Unvetted::default() }
+        Self {
+            since,
+            packets: Vec::new(),
+            seen: BTreeSet::new(),
+            unvetted: Unvetted::default(),
+            rebuilt: Vec::new(),
+        }
     }
 }
 
@@ -67,6 +80,7 @@ pub(crate) struct Parked {
     counts: FxHashMap<ValidatorIndex, usize>,
     total: usize,
     unvetted_places: usize,
+    rebuilt_sets: usize,
     ask_at: Time,
 }
 
@@ -108,19 +122,30 @@ impl Parked {
         is_kept
     }
 
+    /// Keeps a rebuilt set, if packets wait for the map of its first wave and there is room.
+    pub(crate) fn park_rebuilt(&mut self, set: &Arc<CodedSet>, first_wave_sufficed: bool) {
+        let group =
+            self.groups.get_mut(&Awaited::RelayMap(set.header().slot, RelayMapId::FIRST_WAVE));
+        let Some(group) = group.filter(|_| self.rebuilt_sets < MOST_REBUILT) else { return };
+        group.rebuilt.push((set.clone(), first_wave_sufficed));
+        self.rebuilt_sets += 1;
+    }
+
     /// Takes out what has waited for `awaited`.
     pub(crate) fn release(&mut self, awaited: Awaited) -> impl Iterator<Item = Waiting> + use<> {
-        let Group { packets, unvetted, .. } =
+        let Group { packets, unvetted, rebuilt, .. } =
             self.groups.remove(&awaited).unwrap_or_else(|| Group::new(Time::NEVER));
         for (from, _) in &packets {
             *self.counts.get_mut(from).expect("every parked packet is counted") -= 1;
         }
         self.total -= packets.len();
+        self.rebuilt_sets -= rebuilt.len();
         self.unvetted_places -= unvetted.places();
         packets
             .into_iter()
             .map(|(_, packet)| Waiting::Packet(packet))
             .chain([Waiting::Unvetted(unvetted)])
+            .chain(rebuilt.into_iter().map(|(set, sufficed)| Waiting::Rebuilt(set, sufficed)))
     }
 
     pub(crate) fn release_all(&mut self) -> Vec<Waiting> {

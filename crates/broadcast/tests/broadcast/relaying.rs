@@ -7,6 +7,7 @@ use kestrel_protocol::{
 use kestrel_shred::{Place, Slot};
 
 use crate::net::{Disk, Net, Sent, bytes, file, id_of, ms};
+use crate::scene::Scene;
 use crate::traffic::{message, shred_in, wave_shred};
 
 /// Three layers, and no repair to hide behind.
@@ -248,6 +249,27 @@ fn nodes_that_missed_a_relay_map_ask_for_it_and_relay_all_the_same() {
     net.run(390);
     assert!(net.nodes[1..].iter().all(|node| node.count(Counter::UnknownMapShreds) > 0));
     assert!(net.nodes.iter().all(|node| node.completed(block) == Some(false)));
+}
+
+// Bug 2580.
+#[test]
+fn sets_that_are_rebuilt_before_their_relay_map_comes_are_relayed_like_any_others() {
+    let relayed = |is_map_late: bool| {
+        let mut scene = Scene::new();
+        scene.net.run_to_slot(1);
+        (scene.slot, scene.sets) = (1, scene.net.shred(1, None, &scene.block));
+        if !is_map_late {
+            scene.use_map(RelayMapId::FIRST_WAVE);
+        }
+        (0..3).for_each(|number| scene.send_enough(number));
+        assert!(scene.holds_the_block());
+        assert_eq!(scene.count(Counter::UnknownMapShreds) > 0, is_map_late);
+        scene.use_map(RelayMapId::FIRST_WAVE);
+        let rebuilt = scene.count(Counter::RelayedRebuiltShreds);
+        assert!(rebuilt > 0, "nothing that was rebuilt has been relayed");
+        rebuilt + scene.count(Counter::RelayedShreds)
+    };
+    assert_eq!(relayed(true), relayed(false));
 }
 
 #[test]

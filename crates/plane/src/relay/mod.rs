@@ -277,12 +277,13 @@ impl Router for TreeRouter {
         if !env.schedule().live(slot).contains(&env.now) || self.maps.is_contested(slot, id) {
             return Ok(None);
         }
+        // The entry shows that a wave has come, even if its shreds have become spare by the time that its map does.
+        let (state, mut notice) = (self.slots.entry(slot).or_default(), None);
         let trees = self.maps.trees(env, slot, id).ok_or(UnknownMap(id))?;
         // Finding the parent takes a search, so it is left out for a shred that this node only keeps.
         let tree = trees.tree(header.number, index);
         let is_from_parent = || tree.parent(me) == Some(from);
         let is_by_default = id == RelayMapId::DEFAULT && is_from_parent();
-        let (state, mut notice) = (self.slots.entry(slot).or_default(), None);
         if tree.has_duty(me) && !state.has_relayed(id, header.number, index) && is_from_parent() {
             let passed_on = state.pass_on(env, out, (id, trees), me, shred);
             self.note_queued(env, out, slot);

@@ -38,11 +38,18 @@ impl Turn<'_> {
             && !is_fed(env, out, header.slot)
         {
             let first_wave_sufficed = arrivals.arrived.count() >= header.shape.data();
-            let notice = self.shard.router.relay_rebuilt(env, out, &coded, first_wave_sufficed);
-            self.tell_notice(notice);
+            self.relay_rebuilt(&coded, first_wave_sufficed);
         }
         self.tell(Report::Rebuilt { coded, garblers });
         self.retry_purged();
+    }
+
+    /// Relays what is owed of a set now, and again when a map comes that packets wait for. So nobody can put it off by naming a missing map.
+    pub(super) fn relay_rebuilt(&mut self, coded: &Arc<CodedSet>, first_wave_sufficed: bool) {
+        self.shard.parked.park_rebuilt(coded, first_wave_sufficed);
+        let (env, out) = self.core.port();
+        let notice = self.shard.router.relay_rebuilt(env, out, coded, first_wave_sufficed);
+        self.tell_notice(notice);
     }
 
     /// Reports the progress of a set that has just closed, and returns how its shreds came.

@@ -178,6 +178,9 @@ impl Turn<'_> {
     pub(super) fn handle_waiting(&mut self, waiting: Waiting) {
         match waiting {
             Waiting::Packet(packet) => self.handle_again(packet),
+            Waiting::Rebuilt(set, first_wave_sufficed) => {
+                self.relay_rebuilt(&set, first_wave_sufficed)
+            }
             Waiting::Unvetted(shreds) => {
                 for bare in shreds.iter() {
                     if self.handle_unhashed(&UnhashedPacket::Bare(bare)).is_none() {
