@@ -44,7 +44,8 @@ const BURST: Duration = ms(2);
 /// A node with a grant spends this much of it on pushes at most. Wards that claim to lack everything would take it all.
 const SHARE_OF_A_GRANT: f64 = 0.15;
 
-/// The lanes together keep no more than this, unless one lane needs more. It is 250 ms of a stream of 256 MB/s.
+/// The lanes together keep no more than this, unless one lane needs more. It is 250 ms of a stream of 256 MB/s. Beyond it no
+/// set waits for a silent ward.
 const ROOM_FOR_LANES: usize = 128 << 20;
 
 /// A set's slot and number.
@@ -57,6 +58,12 @@ struct Kept {
     since: Time,
     /// Whether it ended a pause, so that the wards have yet to wake.
     is_first: bool,
+}
+
+impl Kept {
+    fn bytes(&self) -> usize {
+        self.set.header().shape.total() * PAYLOAD_BYTES
+    }
 }
 
 /// One set's way to one ward, until the ward says that it has the set.
@@ -349,11 +356,15 @@ impl Pushes {
             .map(|(&index, _)| index)
     }
 
+    /// A ward that has chosen other partners only stops sending statuses. Keeping a fast stream for it would triple the memory.
     fn sweep(&mut self, now: Time) {
         self.wards.retain(|_, ward| now < ward.heard_at + PROMISED_WITHIN);
+        let has_room = self.kept.values().map(Kept::bytes).sum::<usize>() <= ROOM_FOR_LANES;
+        let is_served =
+            |it: &&Ward| has_room || (!it.is_blind && now < it.heard_at + UNKNOWN_ROUND_TRIP);
+        let served = Vec::from_iter(self.wards.values().filter(is_served));
         self.kept.retain(|place, kept| {
-            let is_lacked =
-                kept.is_first || self.wards.values().any(|it| it.pushes.contains_key(place));
+            let is_lacked = kept.is_first || served.iter().any(|it| it.pushes.contains_key(place));
             now < kept.since
                 + if is_lacked { PROMISED_WITHIN - QUIET_PERIOD } else { UNKNOWN_ROUND_TRIP }
         });
@@ -361,14 +372,13 @@ impl Pushes {
 
     /// Drops sets until the rest take no more than `room` bytes. The leader with the most gives up its oldest.
     pub fn shrink_to(&mut self, room: usize) {
-        let bytes = |kept: &Kept| kept.set.header().shape.total() * PAYLOAD_BYTES;
         let mut held = BTreeMap::<_, usize>::new();
-        self.kept.values().for_each(|it| *held.entry(it.leader).or_default() += bytes(it));
+        self.kept.values().for_each(|it| *held.entry(it.leader).or_default() += it.bytes());
         while held.values().sum::<usize>() > room
             && let Some((&leader, most)) = held.iter_mut().max_by_key(|(_, it)| **it)
         {
             let oldest = self.kept.extract_if(.., |_, it| it.leader == leader).next();
-            *most -= oldest.map_or(*most, |(_, it)| bytes(&it));
+            *most -= oldest.map_or(*most, |(_, it)| it.bytes());
         }
         for ward in self.wards.values_mut() {
             ward.pushes.retain(|place, _| self.kept.contains_key(place));
@@ -402,4 +412,33 @@ fn room(env: &Env) -> usize {
         rule.sets(env.cluster.largest_block_bytes()) * rule.full().total() * PAYLOAD_BYTES;
     let of_a_lane = (blocks * block_bytes as f64) as usize;
     (of_a_lane * env.lanes().count()).min(ROOM_FOR_LANES.max(of_a_lane))
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_shred::{ClusterId, CodingRule, SecretKey, Shredder};
+
+    use super::*;
+
+    /// How many of so many `sets` are left after half a second, for a ward that lacks them all and was last heard then.
+    fn left(sets: u16, heard_at: Time) -> usize {
+        let (key, rule) = (SecretKey::from_seed([1; 32]), CodingRule::default());
+        let shredder = Shredder::new(ClusterId([7; 32]), key, rule, Slot(0), None);
+        let set = Arc::new(shredder.sets(&vec![0; rule.set_bytes()]).next().unwrap());
+        let (leader, since) = (ValidatorIndex(0), Time(0));
+        let kept =
+            |nth| ((Slot(0), nth), Kept { set: set.clone(), leader, since, is_first: false });
+        let mut pushes = Pushes { kept: (0..sets).map(kept).collect(), ..Pushes::default() };
+        pushes.wards.insert(ValidatorIndex(1), Ward::new(heard_at, &pushes.kept));
+        pushes.sweep(since + ms(500));
+        pushes.kept.len()
+    }
+
+    // Bug 2860.
+    #[test]
+    fn a_fast_stream_is_kept_only_for_a_ward_that_still_sends_statuses() {
+        assert_eq!(left(1000, Time(0) + ms(400)), 1000);
+        assert_eq!(left(1000, Time(0)), 0);
+        assert_eq!(left(100, Time(0)), 100);
+    }
 }
