@@ -11,8 +11,8 @@ So trust counts first, shares second, and times least. Later profiles are of bui
 | 44 blocks complete and not read back | The benchmark punched holes in segments that were 2.2 GB old, read or not. Starving the read thread gave the same: 102 blocks, of which the first was refused as damaged. The first run cannot be traced any more. | It now waits for the reads, and times them. |
 | reads that fell so far behind | A cache of 12 MB had lost a block's first sets by its end, so they came from the disk. Shards store sets out of order, so a read took about two. | The cache holds 200 ms of live sets. |
 | lost blocks | Sockets of 4 MB overflowed in bursts. | With 32 MB, no trial of up to 600 MB/s lost one on a quiet host, at rates that the cores can carry. |
-| a few shreds unrelayed, always in slot 1,428 | [Bug 2580](bugs/2580-rebuilt-before-the-map.md) | a patch |
-| a stall of 300 ms after 7.7 s, in two trials on 8 cores | **Not traced.** | |
+| a few shreds unrelayed, always in slot 1,428 | [Bug 2580](bugs/2580-rebuilt-before-the-map.md) | fixed |
+| a stall of 300 ms after 7.7 s, in two trials on 8 cores | [Bug 2860](bugs/2860-a-stream-was-kept-for-a-former-ward.md), which also doubled the memory | fixed |
 | everything late, the benchmark too | The machine's processors waited for their host for 45 to 149 s in a run. | Those runs say nothing of the node. |
 
 ## The roofline, and where the rest goes
