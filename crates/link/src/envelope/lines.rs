@@ -36,6 +36,8 @@ fn place_of(peer: ValidatorIndex) -> (usize, usize) {
 struct Shared {
     own: Mutex<Introduction>,
     pages: [OnceLock<Page>; PAGES],
+    /// The peers whose counts have not been taken since they were heard. In a large cluster those are few.
+    heard: Mutex<Vec<ValidatorIndex>>,
     /// What followers have said of their shards, until they are forgotten.
     guest_widths: Mutex<BTreeMap<ValidatorIndex, Width>>,
     /// Where a new line's numbers begin. It is far above those of every forgotten line, whose peer may remember them.
@@ -61,8 +63,8 @@ impl Lines {
             features: Features::OWN.0,
             ..Introduction::default()
         });
-        let (pages, guest_widths, first_number) = Default::default();
-        let shared = Shared { own, pages, guest_widths, first_number };
+        let (pages, heard, guest_widths, first_number) = Default::default();
+        let shared = Shared { own, pages, heard, guest_widths, first_number };
         Self { process: process.short(), shared: Arc::new(shared) }
     }
 
@@ -114,28 +116,19 @@ impl Lines {
         self.read(peer, |line| line.counts).unwrap_or_default()
     }
 
-    /// Shows `visit` the counts of each peer that has any. It must not use these lines.
-    pub fn for_each(&self, mut visit: impl FnMut(ValidatorIndex, &Counts)) {
-        self.visit(|peer, counts| visit(peer, counts));
-    }
-
-    /// The same, after which each [`Counts::least_lag`] begins anew.
+    /// Shows `visit` the counts of each peer that has been heard since the last call. Its [`Counts::least_lag`] then
+    /// begins anew. `visit` must not use these lines.
     pub fn take_counts(&self, mut visit: impl FnMut(ValidatorIndex, &Counts)) {
-        self.visit(|peer, counts| {
-            visit(peer, counts);
-            counts.least_lag = None;
-        });
-    }
-
-    fn visit(&self, mut visit: impl FnMut(ValidatorIndex, &mut Counts)) {
-        let pages = self.shared.pages.iter().enumerate();
-        for (page, places) in pages.filter_map(|(page, places)| Some((page, places.get()?))) {
-            for (peer, place) in ((FIRST_PAGE << page) - FIRST_PAGE..).zip(places) {
-                if let Some(Locked(line)) = place.get().map(Box::as_ref)
-                    && let Some(line) = locked(line).as_mut().filter(|it| it.counts.handled > 0)
-                {
-                    visit(ValidatorIndex(peer as u32), &mut line.counts);
-                }
+        let mut heard = std::mem::take(&mut *locked(&self.shared.heard));
+        heard.sort_unstable();
+        heard.dedup();
+        heard.iter().for_each(|&peer| self.prefetch(peer));
+        for peer in heard {
+            if let Some(Locked(line)) = self.find(peer)
+                && let Some(line) = locked(line).as_mut()
+            {
+                visit(peer, &line.counts);
+                line.counts.least_lag = None;
             }
         }
     }
@@ -202,7 +195,14 @@ impl Lines {
         let new_page = || (0..FIRST_PAGE << page).map(|_| OnceLock::new()).collect();
         let line = self.shared.pages[page].get_or_init(new_page)[place].get_or_init(Box::default);
         let new = || Line::numbering_from(self.shared.first_number.load(Relaxed));
-        work(locked(&line.0).get_or_insert_with(new))
+        let mut line = locked(&line.0);
+        let line = line.get_or_insert_with(new);
+        let was_heard = line.counts.least_lag.is_some();
+        let result = work(line);
+        if !was_heard && line.counts.least_lag.is_some() {
+            locked(&self.shared.heard).push(peer);
+        }
+        result
     }
 }
 
@@ -216,11 +216,13 @@ mod tests {
         let peers = [0, 63, 64, 191, 192, 19_999].map(ValidatorIndex);
         for peer in peers {
             lines.with(peer, |line| line.counts.handled = 1 + u64::from(peer.0));
+            lines.with(peer, |line| line.counts.least_lag = Some(0));
         }
         lines.forget_peer(peers[1]);
         let mut visited = Vec::new();
-        lines.for_each(|peer, counts| visited.push((peer.0, counts.handled)));
+        lines.take_counts(|peer, counts| visited.push((peer.0, counts.handled)));
         assert_eq!(visited, [0, 64, 191, 192, 19_999].map(|it| (it, 1 + u64::from(it))));
+        lines.take_counts(|peer, _| panic!("{peer:?} has not been heard again"));
         assert_eq!(lines.counts(ValidatorIndex(u32::MAX)), Counts::default());
     }
 }

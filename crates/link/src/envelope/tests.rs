@@ -234,9 +234,9 @@ fn gaps_show_as_loss_until_they_are_filled_and_a_wait_shows_as_lag() {
     let mut after = |places: &[usize]| {
         places.iter().for_each(|&it| _ = pair.unpack(&sent[it]));
         pair.now = pair.now + ms(5);
-        let mut seen = Counts::default();
-        pair.lines[1].take_counts(|_, counts| seen = *counts);
-        (seen.numbers, seen.handled, seen.least_lag)
+        let (seen, mut lag) = (pair.lines[1].counts(ValidatorIndex(0)), None);
+        pair.lines[1].take_counts(|_, counts| lag = counts.least_lag);
+        (seen.numbers, seen.handled, lag)
     };
     assert_eq!(after(&[0, 1, 9]), (10, 3, Some(30_000)));
     assert_eq!(after(&[4, 5]), (10, 5, Some(35_000)));
