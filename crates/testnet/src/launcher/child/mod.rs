@@ -94,9 +94,9 @@ pub fn run(folder: &Path, node: usize) -> Result<(), Failure> {
         process::wake_lazily();
     }
     let has_junk = script.faults.iter().any(|it| it.kind.is_dishonest());
-    if has_junk && script.world.nodes[node].link_mbit > 0 {
-        // Junk must use up its share of the link's capacity, so it may not be filtered out before
-        // the link hook sees it, as several shards would.
+    // Junk must use up its share of the link's capacity, so it may not be filtered out before the link hook sees it,
+    // as several shards would. And a node that has only a part of a core would count all the host's cores as its own.
+    if (has_junk && script.world.nodes[node].link_mbit > 0) || !config.least_turn.is_zero() {
         config.shards = config.shards.or(Some(kestrel_protocol::Width::ONE));
     }
     let api = Options { listen: vec![layout.api(node)], ..Options::default() };
