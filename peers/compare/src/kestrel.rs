@@ -111,7 +111,8 @@ fn write(
 ) -> Result<BlockRef> {
     let block = sets.last().and_then(|set| set.header().block()).context("a block has an end")?;
     let ids = sets.iter().map(|set| set.header().id()).collect();
-    let claim = Write::Block(BlockInfo { block, parent, len: len as u32, signer: sets[0].header().signer }, ids);
+    let info = BlockInfo { block, parent, len: len as u32, signer: sets[0].header().signer };
+    let claim = Write::Block(info, ids, None);
     for write in sets.iter().map(|set| Write::Set(set.set())).chain([claim]) {
         store.apply(&[write]).into_iter().collect::<Result<(), _>>()?;
     }
