@@ -166,6 +166,7 @@ A *tester* or a *second reader* in these pages is a language model that did not 
 | [checking-the-told-ledger](checking-the-told-ledger.md) | What did an attempt to break floors, readiness, epochs and proofs find? |
 | [exploring-lanes](exploring-lanes.md) | What did exploring, fuzzing and planning lanes find? |
 | [where-the-time-goes](where-the-time-goes.md) | What is a block waiting for among 2,000 real validators, and how far is that from the limit? |
+| [full-size](full-size.md) | What do 2,000 real validators carry, and should a leader wait to fill jumbo datagrams? |
 | [many-machines](many-machines.md) | Do 250 machines carry full blocks, and 2,000 real validators sixteen lanes? |
 | [trials](trials.md) | What did the last check of the promises, the fuzzers and the breakages find? |
 | [last-verdicts](last-verdicts.md) | Which promises hold after the last fixes, and on what evidence? |

@@ -6,3 +6,4 @@ Apply each with `git apply --3way`.
 | --- | --- | --- |
 | `standing-maps.patch` | A relay map that stands for up to four slots of one leader. | [It lost](../standing-maps.md): it saves a tenth of a leader's time at best, and nothing by default. |
 | `pace.patch` | A node measures its own link, and paces its bursts at that rate. Repair spares the running leader, and a flooded new process keeps to its grant. | It halves votes' waits and the cost of one failure, but [fault tests fail with it](../uplink.md#why-it-is-not-merged). |
+| `fill-trials.patch` | Three ways to fill jumbo datagrams, chosen by a variable. It applies to `72adb8e6`. | [Two lost](../full-size.md#filling-jumbo-datagrams), and the third is merged in another form. |
