@@ -48,7 +48,7 @@ pub(crate) fn open(
 
     let (now, wall) = read_clock();
     let cluster = Arc::new(config.cluster.clone().with_wall_offset(wall));
-    let host = HostKeys::new(config, key);
+    let host = HostKeys::new(config, key, seed);
     let identity = Identity { keys: host.first(), seed };
     let stored = recovered.instructions.clone();
     let mut protocol = Protocol::new(cluster, identity, recovered, compute, now)?;

@@ -89,12 +89,12 @@ fn without_ledger(mut config: Config) -> Result<Transport, StartError> {
     config.check()?;
     kestrel_shred::warm_up();
     let (key, mut clock) = (config.validator_key(), Clock::new(config.clock_offset.take()));
-    let now = clock.now();
-    let tenure = Tenure::open(&config, HostKeys::new(&config, key), &Default::default());
+    let (now, seed) = (clock.now(), u64::from_le_bytes(files::random()));
+    let tenure = Tenure::open(&config, HostKeys::new(&config, key, seed), &Default::default());
     if !tenure.is_validator() {
         return Err(StartError::HandedOver);
     }
-    let identity = Identity { keys: tenure.keys(), seed: u64::from_le_bytes(files::random()) };
+    let identity = Identity { keys: tenure.keys(), seed };
     let cluster = Arc::new(config.cluster.clone().with_wall_offset(clock.wall_offset()));
     let mut alone =
         Standalone::new(cluster.clone(), identity, Arc::new(Uncached), now, config.memory_bytes);
