@@ -39,6 +39,8 @@ pub(crate) struct Booker {
     pub(crate) references: References,
     /// Whether any kept epoch has this node book.
     books: bool,
+    /// The term in which `slots` were asked for.
+    term: u64,
     /// By true slot.
     slots: BTreeMap<Slot, State>,
     /// Each has a slot that is still asked for.
@@ -59,6 +61,7 @@ impl Booker {
         Self {
             references: Box::new(move || seeded.u64(..)),
             books: false,
+            term: link.env.term,
             slots: BTreeMap::new(),
             requests: Vec::new(),
             waiting: BTreeMap::new(),
@@ -74,8 +77,12 @@ impl Booker {
         (self.slots, self.requests, self.waiting, self.fault) = Default::default();
     }
 
-    /// Call it whenever the epochs, the clock, the key or the floor have changed.
+    /// Call it whenever the epochs, the clock, the key, the term or the floor have changed.
     pub(crate) fn reschedule(&mut self, env: &Env) {
+        // Keepers learn of a term from a request (B9). Without one now, the old host could win the next slots too.
+        if std::mem::replace(&mut self.term, env.term) != env.term {
+            self.slots.retain(|_, state| *state != State::Refused);
+        }
         self.books = env.me.is_some_and(|me| env.cluster.epochs().iter().any(|it| it.books(me)));
         self.plan_at = if self.books { env.now } else { Time::NEVER };
     }

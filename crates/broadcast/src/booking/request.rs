@@ -9,6 +9,7 @@ use kestrel_link::io::outputs::{Outputs, Priority};
 use kestrel_link::time::{Time, ms};
 use kestrel_link::wire::booking::{Book, Booked, Reference};
 use kestrel_link::wire::message::Message;
+use kestrel_link::wire::nonce::Nonce;
 use kestrel_shred::Slot;
 
 use super::NOTICE;
@@ -157,7 +158,9 @@ impl Request {
                 if let Some(go_on) = out.link_busy_until(env, Priority::OwnBlock) {
                     return go_on;
                 }
-                let message = Message::Book(out.nonce(env), self.book.clone());
+                // A key's processes ask at the same times, and a keeper takes a nonce only once from all of them (T4).
+                let nonce = out.nonce(env).0.saturating_sub(self.book.reference.0 % 1_000_000);
+                let message = Message::Book(Nonce(nonce), self.book.clone());
                 out.send_message(env, keepers.epoch.members()[rank].index, &message);
                 out.count(Counter::BookingsAsked);
             }

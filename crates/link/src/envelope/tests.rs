@@ -13,6 +13,7 @@ use crate::io::counters::Counter;
 use crate::io::run::{Parcel, Run};
 use crate::paths::sizes::{GREATEST_SIZE, LEAST_SIZE, USUAL_SIZE};
 use crate::time::{Time, ms};
+use crate::wire::booking::{Book, Reference};
 use crate::wire::class::{Class, Width};
 use crate::wire::datagram::{Datagram, RawDatagram};
 use crate::wire::introduction::Introduction;
@@ -250,6 +251,19 @@ fn a_repeat_loses_its_messages_and_keeps_its_shreds() {
     let datagram = pair.datagrams(USUAL_SIZE, &Run::new([shred.clone()]), &[message(1)]).remove(0);
     assert_eq!(pair.unpack(&datagram), [Ok(shred.clone()), Ok(message(1))]);
     assert_eq!(pair.unpack(&datagram), [Ok(shred), Err(Counter::PacketReplayed)]);
+}
+
+// Bug 2706.
+#[test]
+fn a_process_that_another_of_its_key_has_displaced_can_still_ask_for_bookings() {
+    let mut pair = Pair::new(1);
+    let book = Book { term: 2, reference: Reference(3), slots: vec![Slot(4)] };
+    let book = Message::Book(Nonce(5), book).encode();
+    let [first, second, third] = [message(1), message(2), book.clone()].map(|it| pair.one(it));
+    assert_eq!(pair.unpack(&first), [Ok(message(1))]);
+    pair.lines[1].introduce(pair.now, SENDER, pair.now, Lines::new(ProcessId(11)).own());
+    assert_eq!(pair.unpack(&second), [Err(Counter::PacketReplayed)]);
+    assert_eq!(pair.unpack(&third), [Ok(book)]);
 }
 
 #[test]

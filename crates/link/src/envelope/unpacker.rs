@@ -12,7 +12,7 @@ use crate::envelope::lines::Lines;
 use crate::io::counters::Counter;
 use crate::time::Time;
 use crate::wire::datagram::{Enveloped, FIRST_TAGGED_TYPE, Head};
-use crate::wire::message::{Message, RECEIPT};
+use crate::wire::message::{BOOK, Message, RECEIPT};
 use crate::wire::packet::{KeyPrefix, Packet, UnhashedPacket};
 
 /// So many senders' waits for memory may overlap.
@@ -130,6 +130,9 @@ impl Unpacker {
             _ if standing == Standing::RepeatInDoubt && Message::may_answer_probe(bytes) => {
                 return packet;
             }
+            // Of two hosts of one key, the term says whose bookings count, and not which answers a probe sooner (B9).
+            // The nonce stops a recording (T4).
+            BOOK => return packet,
             _ if arrival.is_repeat() => Counter::PacketReplayed,
             FRONT | BACK => return self.take_half(arrival, bytes),
             RECEIPT

@@ -180,7 +180,7 @@ const SEATS: u8 = 38;
 const PATH_PROBE: u8 = 40;
 const PATH_ECHO: u8 = 41;
 const VOTE: u8 = 50;
-const BOOK: u8 = 60;
+pub(crate) const BOOK: u8 = 60;
 const BOOKED: u8 = 61;
 
 /// Every message starts with its type and one 64-bit word.

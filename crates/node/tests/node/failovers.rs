@@ -287,8 +287,7 @@ impl Search {
     }
 
     /// Mends the keepers and the network, and has a spare take over. The other hosts stay as they are, or die just then.
-    /// Returns whether it has signed within 3 s.
-    fn fail_over(&mut self) -> bool {
+    fn fail_over(&mut self) {
         (self.cuts, self.loss_percent) = Default::default();
         self.machines[VALIDATORS.len() - 1].process = None;
         let spare = self.random.usize(1..HOSTS - 1);
@@ -309,14 +308,13 @@ impl Search {
         self.run_for(3000);
         outcome.take().expect("the takeover ends").unwrap();
         let signatures = self.signatures.lock().unwrap();
-        signatures.range(first_slot..).flat_map(|it| it.1).any(|it| it.1 == spare)
+        let has_signed = signatures.range(first_slot..).flat_map(|it| it.1).any(|it| it.1 == spare);
+        assert!(has_signed, "host {spare} has signed nothing within 3 s of its takeover");
     }
 }
 
-/// Fails if a slot is signed twice, or if over `most_late` takeovers sign nothing within 3 s.
-fn search(schedule: ScheduleKind, seeds: &str, most_late: usize) {
-    let seeds = std::env::var("FAILOVER_SEEDS").unwrap_or(seeds.into());
-    let mut late = 0;
+fn search(schedule: ScheduleKind) {
+    let seeds = std::env::var("FAILOVER_SEEDS").unwrap_or("0..6".into());
     let (first, end) = seeds.split_once("..").unwrap();
     for seed in first.parse().unwrap()..end.parse().unwrap() {
         println!("seed {seed}");
@@ -327,8 +325,7 @@ fn search(schedule: ScheduleKind, seeds: &str, most_late: usize) {
                 search.run_for(rest);
                 search.fault();
             }
-            late += usize::from(!search.fail_over());
-            assert!(late <= most_late, "a spare has signed nothing within 3 s of its takeover");
+            search.fail_over();
         }
         let slots = search.signatures.lock().unwrap().len();
         println!("{slots} of {} slots are signed", search.now / SLOT_MS);
@@ -336,19 +333,26 @@ fn search(schedule: ScheduleKind, seeds: &str, most_late: usize) {
 }
 
 #[test]
-fn no_faults_of_hosts_signers_and_keepers_have_a_slot_signed_twice_or_delay_most_takeovers_on_the_clock()
+fn no_faults_of_hosts_signers_and_keepers_have_a_slot_signed_twice_or_delay_a_takeover_on_the_clock()
  {
-    search(ScheduleKind::Clock, "0..6", 6 * ROUNDS / 3);
-}
-
-// Bug 2706. About one takeover in fifty is late, and a seed does not fix which.
-#[test]
-#[should_panic(expected = "within 3 s of its takeover")]
-fn no_faults_delay_any_takeover_on_the_clock() {
-    search(ScheduleKind::Clock, "0..300", 0);
+    search(ScheduleKind::Clock);
 }
 
 #[test]
 fn no_faults_of_hosts_signers_and_keepers_do_either_if_slots_follow_consensus() {
-    search(ScheduleKind::Consensus, "0..6", 6 * ROUNDS / 3);
+    search(ScheduleKind::Consensus);
+}
+
+#[test]
+fn a_seed_gives_the_same_run_each_time() {
+    let run = |()| {
+        let mut search = Search::new(5, ScheduleKind::Clock);
+        for _ in 0..FAULTS_IN_A_ROUND {
+            search.run_for(500);
+            search.fault();
+        }
+        (search.random.get_seed(), search.signatures.lock().unwrap().clone())
+    };
+    let [first, second] = [(); 2].map(run);
+    assert!(first == second && !first.1.is_empty());
 }

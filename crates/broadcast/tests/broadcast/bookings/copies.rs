@@ -7,7 +7,7 @@ use kestrel_link::cluster::ValidatorFile;
 use kestrel_shred::{Lanes, Slot};
 
 use super::{by_consensus, on_clock, started};
-use crate::net::transports::key;
+use crate::net::transports::{AMPLE, Net, key};
 
 const SLOTS: u64 = 150;
 
@@ -84,4 +84,18 @@ fn the_same_copies_sign_slots_twice_if_they_do_not_book() {
         file.validators[0].books_slots = false;
         assert!(run(file, 0).values().any(|by| by.len() > 1));
     }
+}
+
+// Bug 2706.
+#[test]
+fn a_keeper_takes_no_request_of_one_copy_for_a_replay_of_the_others() {
+    let mut net = Net::new(on_clock([1; 4]), AMPLE);
+    let copy = net.add_copy(0);
+    net.run(9100);
+    net.nodes.iter_mut().for_each(|it| it.bookings.clear());
+    net.run(10_000);
+    let asked = [0, copy].map(|node| net.requests(node).len());
+    let answered: usize = (1..4).map(|keeper| net.nodes[keeper].bookings.len()).sum();
+    assert!(asked[0] > 20 && asked[1] > 20, "{asked:?}");
+    assert_eq!(answered, asked[0] + asked[1]);
 }
