@@ -18,3 +18,7 @@ Of 2,700 fresh seeds with those rules, one failed, 8652035185. The first change 
 Seed 8652134767 failed next. A folder had lost the segments with the record of its only move, and was recovered while a fault had taken every object out of its archive. The recovery reported the moved segments as incomplete,
 which was true, and nothing could have told it that they would come back. That is **a new excuse:** a reported segment that is not in the folder is explained if the archive has no object at all during a fault of it.
 A second reader kept it: it applies only while the archive has no object at all, when the report is true, and never to a segment that is still in the folder.
+
+Of 4,002 fresh seeds on `72adb8e6`, half of them with lanes, one failed: 1099554627849. A node completed a fork, joined late after it, and was told to forget its slot. The model wanted `pruned` for that fork.
+But the node cannot know whether a block before its start has lost (D7), and forgetting causes no event for an ancestor either. So the model was wrong. That is **a new excuse,** for a block that is no later than the parent of the subscriber's
+first root, that a call has let the node forget, and that the node has never pruned. A test of the model has each of those three edges.

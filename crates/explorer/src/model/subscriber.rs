@@ -165,8 +165,15 @@ impl Subscriber {
         if stored.is_log_ruined {
             return Ok(());
         }
+        // A node cannot tell whether a block before its late start has lost, so it forgets one as it does an ancestor (D7, D11).
+        let is_forgotten_unjudged = |block: BlockRef| {
+            ledger.parent(first).is_some_and(|parent| block.slot <= parent.slot)
+                && node.may_have_forgotten(block.slot)
+                && !stored.pruned.contains(&block)
+        };
         let is_gone = |block: &&BlockRef| {
             !ledger.is_final(**block)
+                && !is_forgotten_unjudged(**block)
                 && !stored.forks.contains(block)
                 && !stored.damaged_slots.contains(&block.slot)
         };

@@ -9,6 +9,7 @@ use kestrel_shred::{BlockRef, Lane, Slot};
 use crate::model::ledger::Ledger;
 use crate::model::node::NodeModel;
 use crate::model::reads::{Binding, Read};
+use crate::model::subscriber::Subscriber;
 use crate::plan::Plan;
 
 /// A finalized chain in slots 0, 2, 4 and 6, and a node that has rooted its first two blocks.
@@ -85,4 +86,28 @@ fn a_block_may_be_pruned_only_for_a_root_that_the_node_has_had() {
     assert!(model.observe(&ledger, Time(0), &Event::Rooted(chain[2])).is_ok());
     model.stored.root = Some(chain[1]);
     assert!(model.observe(&ledger, Time(0), &Event::Pruned(fork)).is_ok());
+}
+
+#[test]
+fn a_fork_may_go_untold_only_if_it_was_before_a_late_start_and_is_forgotten_without_a_prune() {
+    let agrees = |fork_slot, forgotten_before, is_pruned: bool| {
+        let (mut ledger, mut model, chain) = scene();
+        let fork = ledger.make(0, Slot(fork_slot), Some(chain[0]), "a fork".into()).block;
+        let mut subscriber = Subscriber::default();
+        let signer = ledger.plan.public_keys[0];
+        for block in [fork, chain[2], chain[3]] {
+            let info = BlockInfo { block, parent: ledger.parent(block), len: 7, signer };
+            let event = Event::Complete { info, repaired: false, later_wave: false };
+            assert!(subscriber.learn(&ledger, &event).is_ok());
+        }
+        for event in [Event::Rooted(chain[2]), Event::Missing(Slot(5)), Event::Rooted(chain[3])] {
+            assert!(subscriber.learn(&ledger, &event).is_ok());
+        }
+        (model.stored.first, model.stored.root) = (Some(chain[2]), Some(chain[3]));
+        model.stored.forgets_asked.push(Slot(forgotten_before));
+        model.stored.pruned.extend(is_pruned.then_some(fork));
+        subscriber.check_agrees(&model, &ledger).is_ok()
+    };
+    assert!(agrees(1, 4, false));
+    assert!(!agrees(1, 1, false) && !agrees(1, 4, true) && !agrees(3, 4, false));
 }
