@@ -135,9 +135,11 @@ pub fn store(input: &[u8]) {
     }
     let (mut store, recovered) = match folder.open_store() {
         Ok(opened) => opened,
-        Err(Error::NeedsRecovery(_)) => {
-            folder.recover().and_then(|()| folder.open_store()).unwrap()
-        }
+        Err(Error::NeedsRecovery(_)) => match folder.recover() {
+            // With no segment left there is nothing to recover, and the operator formats a new folder.
+            Err(Error::NoSegments(_)) if !has_segments(&folder) => return,
+            recovered => recovered.and_then(|()| folder.open_store()).unwrap(),
+        },
         Err(Error::LostIdentity(_)) => return,
         Err(error) => panic!("{error}"),
     };
@@ -161,6 +163,11 @@ pub fn store(input: &[u8]) {
     let chain = store.reader().chain(.., usize::MAX).unwrap();
     assert!(chain.iter().eq(BLOCKS[..ROOTED].iter().map(|block| &block.info)));
     assert!(!BLOCKS[..ROOTED].iter().any(|block| is_lost(&store, block)));
+}
+
+fn has_segments(folder: &Folder) -> bool {
+    let files = folder.disk.machine().image.files();
+    files.keys().any(|path| path.parent() == Some("/data/segments".as_ref()))
 }
 
 fn is_lost(store: &Store, block: &Block) -> bool {
