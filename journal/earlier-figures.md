@@ -442,3 +442,324 @@ cost. Agave's validator would send through XDP, which is not measured here.
 
 Three earlier runs of 25 blocks, at `4ab08a2` and at a load of 78 to 150, gave 20.7 to 22.2 at median stake. At most stake
 Kestrel then fell behind, and failed 6, 24 and 23 of its blocks, while Agave failed none with lean pools.
+
+## The whole page at `72adb8e6`
+
+A *wait* is the time in ms from a leader being handed a block's last byte until a node has the whole block. *Direct* is the p99 of one packet sent
+straight from the leader. *Wire* is all that a live node is sent, for each byte of the blocks. A block is *late* if under 99% of the
+live nodes had it within 1 s of its last shred, without repair.
+
+Unless a section names another commit, *now* is `3eb423ad`. It is compared with the last release, `8f3efd57`, and with the first version, `8c08194`.
+These are release builds with default settings, on virtual machines with 32 cores of an AMD EPYC (Zen 3, with AVX2 and no GFNI) that ran nothing else. Versions ran alternately,
+a cell lists every run in order, and every block was checked. Missed aims are in bold. 
+
+### Before the last fixes: simulated
+
+    kestrel sim --scenario scenarios/NAME.toml --seed SEED      # 8180911 to 8180913
+
+**These figures are only [simulated](../docs/scenarios.md).** No real network has carried these loads among 2,000 validators. Both scenarios have that many, with 15% loss and a tenth of the
+nodes down. All five promises held, and no block was late. The protocol was that of `d8191316`, with today's processor costs, and with measured mainnet stakes and round trips.
+
+| | `promise` | aim | `sixteen-lanes` | aim |
+| --- | --- | --- | --- | --- |
+| load | 8 MB every 400 ms | | 16 leaders every 50 ms, 80 MB/s | |
+| p50 | 61, 54, 58 | | 56, 56 | |
+| p99 | 177, 178, 153 | | 164, 177 | 200 |
+| direct | 137, 139, 125 | | 132, 136 | |
+| the worst lane's p99 | | | 181, 212 | |
+| the worst region's p99 | 232, 221, 179 | | 243, 241 | |
+| wire | **1.58, 1.58, 1.57** | 1.55 | 1.71, 1.70 | 1.75 |
+| control packets a second, from the mean node | 552, 546, 522 | | 728, 694 | 1,000 |
+| seconds to simulate | 50, 51, 46 | | 87, 86 | 300 |
+
+These ran once each, and no block was late in them either. For `hostile-lanes` the simulator still charged about half as much processor time.
+
+| scenario | load | commit | p99 | aim | worst lane | worst region | wire |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `hostile-lanes` | 300 validators; four lanes of eight cheat or jam | `b8c68b76` | 218 | 300 | 288 | 366 | 1.78 |
+| `quiet-lanes` | 800 validators, small blocks | `3eb423ad` | 166 | 176, or 1.3 × direct | 193 | 236 | 1.65 |
+| `all-propose` | 150 leaders, 200 MB/s | `3eb423ad` | 179 | 200 | 255 | 207 | 1.70 |
+| `promise`, changed | one leader with 16 MB every 200 ms, on 10 Gbit/s | `3eb423ad` | 159 | | | 223 | 1.81 |
+
+In `hostile-lanes` every proof reached every node. `all-propose` is near the limit of a real node, so its figure may be too good.
+
+#### Before the last fixes: control traffic
+
+    kestrel sim --scenario scenarios/tiny-blocks.toml
+
+That is 320 blocks of 2 kB a second among 2,000 validators, at 15% loss, in the first 2 s after a tenth of them have died. The mean live node sends **9.6 packets for each block,** against an aim of 9.
+It sends **280 control packets a second,** against an aim of 200: 98 probes and answers, 91 wishes and grants, 40 `Shown` and 37 statuses. [The journal](control-traffic.md) says what each is for.
+
+#### Before the last fixes: followers
+
+`followers` has 7 validators and 300 followers, with 5% loss and 8 MB every 400 ms. In five runs of `a16ee61` the followers' p99 was 355 to 466.
+In `followers-killed` it was 1,088 to 1,381.
+
+### Before the last fixes: many machines
+
+    kestrel cluster --scenario FILE --hosts a,b,c --host-index I --start-at TIME      # on every machine
+    kestrel report RECORDS
+
+These are real nodes on virtual machines with AMD EPYC cores and their own disks, at five sites with round trips of 14 to 226 ms. Direct is 113.
+The network lost 15% of the packets, and a tenth of the machines lost power in mid-run. Packets crossed tunnels that share the machines' cores, and such machines differ in speed by up to
+a factor of two. [The journal](many-machines.md) has the scenarios and every run. No run read a wrong block or lost one.
+
+| validators | machines | load | commit | promises | within 1 s | p50 | p99 | p99, simulated |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 250 | 250 of 8 cores | 8 MB every 400 ms, for 20 s | `b31517e2` | held | 100% | 90, 97 | **194, 189** | 157 |
+| 250 | 250 of 4 cores | the same | `b8c68b76` | held | 99.99%, 100% | 170, 132 | **707, 330** | 157 |
+| 2,000 | 250 of 8 cores | 16 lanes of 2 kB every 50 ms, for 5 s | `b31517e2` | held | 100% | 117 | 227 | 126 |
+| 2,000 | the same | the same with 6 kB | `b31517e2` | **not timeliness** | 94% | 291 | 2,748 | |
+| 2,000 | the same | the same with 12 kB | `b31517e2` | **not timeliness or durability** | 46% | 1,151 | never | |
+
+For full blocks the aim was a p99 within a fifth of the simulator's, which is 188. With lanes of 2 kB, the mean node sent 702 control packets a second, and the simulator says 641.
+Each of those validators had one core, which was three quarters busy. With larger blocks the tunnels overflowed. At 12 kB leaders refused 12 blocks that consensus relied on, so no node could finish the chain.
+
+**On 500 machines of 4 cores, every load that was offered collapsed.** Each ran once, at about `ad204970`, with a tenth of the nodes killed in mid-run. A machine's tunnel carried about 25,000 datagrams a second.
+[The journal](where-the-time-goes.md) shows where the time went. The last two rows are from 30 such machines.
+
+| validators | load | MTU | within 1 s | p50 | p99 | aim |
+| --- | --- | --- | --- | --- | --- | --- |
+| 2,000 | 8 MB every 400 ms | 9,000 | **0%** | never | never | 250 |
+| 2,000 | 4 MB | 9,000 | **7%**; `cc66ecaa` had 4% | never | never | |
+| 2,000 | 16 lanes, 3 MB/s | 1,500 | **55%** | 903 | never | 250 |
+| 500 | 16 lanes, 40 and 80 MB/s | 9,000 | **65 and 47%** | 449; 1,207 | never | 200 |
+| 120 | 4 MB | 9,000 | 100% | 94 | 216 | |
+| 120 | 16 lanes, 3 MB/s | 1,500 | 99.9% | 134 | 628 | |
+
+**On 125 machines of two cores, recovery does not beat the first wave alone.** They can barely carry 8 MB blocks. With a tenth of the nodes crashed, `3eb423ad` had **79, 87 and 93%** of the deliveries
+within 1 s, and 91, 87 and 90% with `later_waves` and `repair` off. On such machines `8f3efd57` had 48 and 36%. With 4 MB all five promises held, at a p99 of 197.
+
+### Before the last fixes: many nodes on one machine
+
+    kestrel cluster --scenario scenarios/NAME.toml --seed SEED --data /dev/shm      # 9193001 to 9193003
+
+Each node is [a real process](../docs/cluster.md), with 15% loss and about a tenth of the nodes down. The data was in memory, so no sync cost anything, and `net.core.rmem_max` was 4 MB.
+`full-size` ran with `--slots 25`. No run read a wrong block or lost a rooted one. Direct varies with the seed and the version, so compare each p99 with its own.
+
+| scenario | commit | late blocks | p50 | p99 | direct | wire | CPU ms a MB | most memory, MB |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `thousand`: 1,000 nodes, 250 kB | now | none | 156, 144, 152 | **401**, 210, 269 | 133, 129, 134 | 1.8 | 59, 57, 57 | 37 |
+| | `8f3efd57` | none | 147, 125, 131 | 310, 216, 267 | 133, 129, 134 | 1.9 | 56, 54, 52 | 46 |
+| | `8c08194` | 31, 4, 15 | 1,858, 584, 944 | never, 1,342, 1,807 | 130, 127, 127 | 3.0 to 3.5 | 147, 73, 72 | 36 |
+| `full-size`: 50 nodes, 8 MB | now | none | 122, 41, 50 | **277**, 163, 182 | 232, 110, 129 | 1.5 | **13, 13, 14** | 94 |
+| | `8f3efd57` | none | 132, 50, 58 | 255, 153, 197 | 232, 110, 129 | 1.6 to 1.7 | 13, 12, 12 | 103 |
+| | `8c08194` | none | 130, 37, 45 | 248, 156, 196 | 232, 120, 125 | 2.8 | 25, 25, 25 | 124 |
+| `demo`: 12 nodes | now | none | 89, 45, 39 | 153, 86, 127 | 134, 75, 119 | 2.0 to 2.6 | 58, 61, 62 | 42 |
+| | `8c08194` | none | 137, 75, 55 | 202, 149, 206 | 118, 75, 125 | 3.1 to 3.4 | 55, 55, 49 | 40 |
+| `real-lanes`: 20 nodes, 80 MB/s in 16 lanes | now | **1**, 0, 0 | 76, 73, 80 | 224, 175, 198 | 133, 114, 122 | 1.7 to 1.8 | 18, 18, 18 | 265 |
+
+- **`real-lanes` broke the promise of timeliness in its first run:** one node needed repair for one of 2,459 blocks. In that run 0.15% of the waits were over 1 s, and the longest was 1,655.
+  The other eleven runs of today's code kept all five promises.
+- The aims are a p99 of 400 for `thousand`, and 250 at 12 CPU ms for `full-size`. Both take more CPU time than at `8f3efd57`: 7% in the median, and 23% at worst.
+- **`thousand` should hold with 1 MB, and does not.** In [single runs of a slightly earlier build](short-of-processors.md#a-thousand-processes), 500 kB held and 750 kB collapsed for lack of cores.
+- Both older commits failed `thousand` every time. At `8f3efd57` twenty nodes exited unexpectedly in each run.
+
+### Before the last fixes: one node among 2,000
+
+    sysctl -p deploy/sysctl.conf
+    kestrel bench --rate 600 --cores 8 --seconds 62 --warm-up 2
+    kestrel bench --only median --cores 2
+    kestrel bench --only top --cores 4
+
+One real `kestrel node` runs, and the benchmark plays the other validators, a tenth of whom are down, at 15% loss on each hop and an MTU of 1,500. Every block has fresh random bytes, is stored
+on the disk, and is read back by gRPC. Every relayed packet and status is checked against what the node owed. From 160 MB/s on, the median node gets 1.8 copies of the stream and relays 2.8.
+
+- **A rate holds** if no block or relayed shred is missed for a minute, and 99% of the blocks are complete within 100 ms of their last needed packet and read within 500 ms more.
+  Played peers repair nothing, so one overflow of a socket fails a trial. Sockets had buffers of 32 MB.
+- **Played peers** send the node as many statuses, fingerprints and probes as it sends them. They send no receipts, wishes or laps. A long trial turns the node's scrub off.
+- **Packets that are sent together arrive joined,** as with GRO. On loopback the sender also pays for delivery.
+- **`cc66ecaa`** ran its own benchmark, which has no statuses from peers and no warm-up. Up to four trials ran at once, on separate cores.
+
+Here *now* is `c4fdb42f`. It has [a bug](bugs/2580-rebuilt-before-the-map.md) by which 2 to 4 shreds go unrelayed in the benchmark's slot 1,428, and a minute has that many slots from 190 MB/s on.
+The third column has the fix, which is not merged, and did not alternate with the others.
+
+| | `cc66ecaa` | now | with the fix | aim |
+| --- | --- | --- | --- | --- |
+| MB/s for a minute, on 1 core | 80, 80, 80 | **100, 100, 100** | | 200 |
+| on 4 cores | 200, 200, 200 | **440, 400 and 320 each met that bug,** after 26 to 36 s | **400, 400, 400** | 600 |
+| on 8 cores | 250 with a late benchmark, 200, 200 | **600, 500 and 500 each met it,** after 19 to 23 s; 700 failed after 8 | **600 failed after 8 s; 600, 600** | 1,100 |
+| CPU ms for 8 MB, on 4 cores | 102, 97, 102 | 67, 63, 66 | 62, 60, 58 | |
+| p99 of relaying on 8 cores, ms | 26 at 250 MB/s | **40, 42, 40** at 600, over 9 s | **300, 28, 29** | 5 |
+| memory on 8 cores, MB | 356 at 250 MB/s | 1,600 at 600 | the same | |
+| at 20 MB/s, CPU ms for 8 MB: median stake | 75, 74, 74 | **72, 68, 71** | | 35 |
+| its p99 of relaying, ms | 3.8, 4.1, 3.3 | 100, 96, 100 | | |
+| most stake | 443, 407, 453 | **424, 358, 390** | | 180 |
+| its p99 of relaying, ms | 8.6, 9.0, 8.8 | 11.9, 8.3, 10.0 | | |
+| leader, from earlier runs, before `961d0693` | 218, 193, 186 | **218, 168, 183** | | 60 |
+
+In trials of 6 s on a quiet host, 4 cores carried 500 MB/s, and 400 in 16 lanes of 1 MB. Eight carried 800 with a p99 of 108 ms, and failed at 1,000. Without GRO, they missed 130 packets at 500.
+
+The median node's p99 of 100 ms is probably one slot of 25, whose relay map it had to ask for. [The journal](packet-cost.md) has the roofline, and a profile for each miss.
+
+#### Before the last fixes: a small block
+
+    kestrel bench --only median --lanes 16 --slot-ms 50 --block-size 2kB --slots 240 --warm-up 7 --cores 1
+
+This prints the CPU time and the sleeps of each thread, and the store's syncs, for each block after the first 7 s.
+
+Both versions ran alternately on a quiet Zen 3 with socket buffers of 32 MB, at an MTU of 1,500, and each was timed for 4 s. The node had one core, or two for 250 kB.
+Only the newer benchmark plays the peers' statuses and probes, so the newer node has more to do.
+
+| for each block | `cc66ecaa` | `c36e2551` | aim |
+| --- | --- | --- | --- |
+| CPU ms, 2 kB | 0.95, 0.88, 0.91 | **0.49, 0.48, 0.47** | 0.3 |
+| 20 kB | 0.97, 0.99, 0.96 | **0.56, 0.57, 0.56** | 0.5 |
+| 250 kB | 3.14, 3.01, 3.01 | **2.89, 2.71, 2.91** | 1.7 |
+| sleeps, 2 kB | 15, 15, 16 | 3.9, 3.8, 4.0 | |
+| from the last needed packet to `Complete`, 2 kB, p50 ms | 2.8, 2.9, 2.6 | 8.3, 9.3, 8.5 | |
+
+    kestrel cluster --scenario scenarios/many-small.toml --data /dev/shm
+    kestrel cluster --scenario scenarios/one-city.toml --data /dev/shm --slots 250
+
+These are whole clusters on the same 32 cores. In `many-small`, 120 processes get 320 blocks a second, a tenth of them crash, and direct is 134.
+
+| wait in ms | `cc66ecaa` | `c36e2551` | aim |
+| --- | --- | --- | --- |
+| `many-small`, promises | it collapses each time | all five held each time | |
+| its p50 | | 91, 80, 70 | |
+| its p99 | | **225, 209,** 193 | 194 |
+| `one-city`, p50 | 6.0, 5.8, 6.1 | **4.3, 4.1, 4.4** | 3 |
+| its p99 | 13.2, 12.7, 13.1 | **10.7, 10.6, 11.0** | 6 |
+| its CPU ms a MB | 72, 70, 72 | 79, 76, 80 | |
+
+About 1.5 ms of the gain in `one-city` is the launcher's, which now hands each block over on time. [The journal](crowded-cores.md#where-the-rest-goes) says where the rest goes.
+
+#### Before the last fixes: catching up, and the API
+
+    TMPDIR=FOLDER cargo run --release -p kestrel-api --example throughput -- ARGUMENTS
+
+Real nodes share one process over loopback, with datagrams for an MTU of 1,500 and links that count as 10 Gbit/s. These are three alternating runs on a virtual machine with 32 EPYC cores without AVX-512, and one ext4 disk for all nodes.
+
+| arguments | `cc66ecaa` | now | aim |
+| --- | --- | --- | --- |
+| `catch-up --blocks 300 --live-bytes 8000000`, MB/s | 186, 224, 179 | **234, 266, 311** | 600 |
+| its live blocks' p99, ms | 168, 181, 175 | 183, 192, 201 | |
+| `catch-up --blocks 10000 --block-bytes 200`, blocks a second | 7,735, 5,700, 7,181 | 7,304, 6,992, 6,024 | 5,000 |
+| `feed --peers 1 --slot-ms 25 --blocks 200`, which is 320 MB/s: blocks that needed repair | 34, 28, 23 | 4, 3, 3 | 250 MB/s |
+| the follower's p50, ms | 52, 40, 45 | 29, 29, 32 | |
+| its p99, ms | 6,353, 5,708, 5,603 | **1,134, 1,016, 1,244** | |
+| `calls --blocks 30 --slot-ms 10`: `Publish` on a Unix socket, MB/s | 320, 317, 330 | **549, 492, 451** | 1,000 |
+| `GetBlock` on a Unix socket | 1,124, 1,643, 1,546 | 1,549, 1,414, 1,260 | 1,000 |
+| by TCP | 1,203, 1,786, 1,112 | 1,954, 1,246, **967** | 1,000 |
+| `StreamBytes` on a Unix socket | 863, 1,182, 1,266 | 1,655, 1,169, 1,082 | 1,000 |
+| by TCP | 1,062, 1,323, 1,044 | 1,557, **971**, 1,041 | 1,000 |
+
+On 12 cores with AVX-512, single runs caught up at 400 to 440 MB/s, and at 540 to 570 in their second half. A node asks for at most 617 MB/s of such a link.
+No thread is full at those rates: [the pace holds them](answers-in-shards.md#where-the-rest-goes), since it keeps the answers' queue under 10 ms. `kestrel node` is slower if its cluster's blocks come to under 125 MB/s, since it then has one arena of glibc.
+
+Distant peers were timed only in virtual time. At a round trip of 100 ms a node catches up on about 3,000 small blocks or 250 MB a second, and at 15% loss on 1,200 or 49 MB.
+
+`Publish` is timed at a node without peers, where [the store limits it](leading-in-shards.md#where-publish-goes). With peers it also waits for the leader's pace, which is about 70 MB/s with slots of 400 ms and undeclared links.
+
+The feed has one validator, which leads every slot. One of many lanes and validators has not been timed, since 16 validators overload a machine before their follower does.
+
+#### Before the last fixes: the calls of a chain
+
+    cargo run --release -p kestrel-api --example message_calls
+    cargo run --release -p kestrel-api --example throughput -- forget-all --blocks 100000 --block-bytes 100
+
+These are medians in ms, over loopback and a Unix socket, with one call at a time. Each cell has the range of three runs, or of two for `ForgetBefore`.
+They are from an optimised build with debug assertions, on four cores of a busy machine, and so are upper bounds. A vote is timed until its reader has it, and none was lost.
+
+| call | input | library | gRPC |
+| --- | --- | --- | --- |
+| `SendMessage` | 250 bytes | 0.2 to 0.4 | 0.5 to 0.6 |
+| | 16 MiB | 35 to 51 | 45 to 79 |
+| `SendToLeaders`, with one leader | 250 bytes | 0.3 to 0.4 | 0.5 to 0.8 |
+| | 16 MiB | 39 to 47 | 48 to 74 |
+| `Ask`, with an answer as long | 250 bytes | 0.3 to 0.4 | 0.7 to 1.1 |
+| | 16 MiB | 89 to 118 | 120 to 207 |
+| `SendVote` to a validator | 200 bytes | 0.3 to 0.9 | 0.9 to 2.4 |
+| | 16,384 bytes | 0.8 to 1.6 | 1.6 to 2.2 |
+| `SendVote` to all, read at a follower | 200 bytes | 0.4 to 0.5 | 0.6 to 1.2 |
+| | 16,384 bytes | 0.9 to 1.0 | 1.4 to 1.9 |
+| `AddEpoch` with another slot time | 4 validators | 0.9 to 1.4 | 1.1 to 1.6 |
+| | 2,000 | 22 to 23 | 26 to 28 |
+| `ForgetBefore`, one call | 1,000 blocks | 2.0 to 3.0 | 3.3 to 3.5 |
+| | 100,000 | 1.9 to 2.0 | 3.6 to 3.7 |
+
+The slowest epoch of 2,000, in the runs that brought their keys, took 160 to 230 ms.
+
+[The example chain](../examples/chain) made 100,010 blocks final in an hour, with 627,247 transactions, on slots of 30 ms and a release build of `f895d805`. At each tenth of that run a validator's folder
+had 12 to 22 MB, with no trend. A transaction was final after 92 ms in the median, and 973 at p99.
+
+### Before the last fixes: the store
+
+    cargo run --release -p kestrel-store --example limits -- FOLDER 0 100000
+    cargo run --release -p kestrel-store --example load -- FOLDER 1 8000000 8
+
+These are three alternating runs on a virtual machine with 32 EPYC cores and ext4. The first two rows add up the threads `write`, `upkeep` and `read` of [a node in 16 lanes](#before-the-last-fixes-a-small-block). The others are from `limits`.
+In the four rows for the disk, `cc66ecaa` ran on another day. The two for tmpfs are with one writing thread.
+
+| | `cc66ecaa` | now | aim | a bare log |
+| --- | --- | --- | --- | --- |
+| CPU µs for a block of 2 kB | 403, 451, 507 | **181, 235, 197** | 60 | |
+| of 250 kB | 508, 513, 481 | 292, 317, 311 | | |
+| blocks of 250 kB to the disk, MB/s | 1,267, 1,196, 936 | 1,532, 1,697, 1,780 | 1,100 | 1,770 to 2,850 |
+| CPU ns a byte | 0.44, 0.41, 0.55 | **0.56**, 0.43, 0.40 | 0.5 | 0.05 |
+| blocks of 8 MB to the disk, MB/s | 1,030, 1,025, 804 | 1,749, 1,620, 1,829 | 1,100 | 1,930 to 2,080 |
+| CPU ns a byte | 0.78, 0.66, 0.72 | 0.45, 0.48, 0.39 | 0.5 | 0.04 to 0.05 |
+| blocks of 8 MB to tmpfs, MB/s | 1,102, 950, 1,011 | 1,193, 1,130, 1,146 | 1,100 | 2,070 to 2,270 |
+| CPU ns a byte | 1.28, 1.46, 1.35 | **0.92, 0.99, 0.96** | 0.5 | 0.44 to 0.48 |
+
+[A small block's cost](commits.md) is mostly trips to the disk. Working on a beat, with shared commits, takes its wait for `Complete` from 2.5 to 8.7 ms at the median.
+
+The virtual disk syncs in about half a millisecond. [The journal](log.md) has slower syncs, and the old store's rates.
+
+| | `8f3efd57` | now | aim |
+| --- | --- | --- | --- |
+| blocks of 100 bytes a second | | 68,721, 60,987, 57,278 | |
+| bytes on the disk for each, at that rate | | **1,852** | 1,000 |
+| a start on 100,000 blocks, ms | | 236, 225, 234 | 1,000 |
+| from an 8 MB block's last set until it is safe, p50 ms | 1.3, 1.2, 1.3 | 1.0, 1.0, 1.0 | |
+| CPU ms for each of a new store's first eight such blocks | 4.7, 4.6, 5.0 | 7.5, 8.6, 8.0 | |
+
+### Before the last fixes: against gossipsub and Commonware
+
+    peers/end-to-end/run.sh --at-once 8
+
+[The harness](../peers/end-to-end/README.md) runs real processes on emulated links of 1 Gbit/s and 25 ms one way, or on a LAN of 10 Gbit/s. The peers use TCP, and neither sign nor store,
+so the aims are for Kestrel's [transport](../docs/transport.md). The *best peer* is the best of five set-ups in each row. All contestants shared the cores, on a host that was sometimes busy, so small margins are uncertain.
+A figure is the median of three runs, but each case with loss ran once. [The journal](peers.md#again-at-3eb423ad) has every run.
+
+| | transport | full node | best peer | aim |
+| --- | --- | --- | --- | --- |
+| 16 nodes, 2 kB: p99 | 27.2 | 29.0 | 27.3 | 28 |
+| its wire bytes | **7.9** | 8.0 | 1.2 | 4 |
+| its CPU ms | **4.3** | 6.2 | 0.8 | 1.5 |
+| 4 nodes, 100 kB: p99 | 29.9 | 31.5 | 29.1 | 30 |
+| 16 nodes, 100 kB: p99 | 40.3 | 42.3 | 39.1 | 42 |
+| 4 nodes, 1 MB: p99 | **58.9** | 59.8 | 59.3 | 57 |
+| 16 nodes, 1 MB: p99 | 79.1 | 81.4 | 109 | |
+| LAN, 2 kB: p50 | **1.04** | 1.87 | 0.75 | 1.0 |
+| LAN, 1 MB: p50 | **13.3** | 14.4 | 7.5 | 6 |
+| 16 nodes, 100 kB, at 1, 5 and 15% loss: p99 | 41, 42, 47 | 42, 44, 47 | 112, 210, 390 | half the peer's |
+| the same with 1 MB | 85, 85, 81 | 100, 91, 84 | 330, 607, 1,419 | half the peer's |
+
+Kestrel wins under loss, and with 1 MB among 16. It still loses in three ways, whose causes are inferred and not tested:
+
+- **On a LAN, 1 MB takes nearly twice as long.** The table's build relayed it. It now goes directly, at 1.17 wire bytes, in [two thirds of that time](price-of-a-hop.md): 6.7 to 9.5 ms against 10.3 to 10.6 on a busy machine.
+- **Small blocks cost far more bytes and CPU time,** since timers and control packets do not shrink with the block.
+- **Without loss, blocks of up to 100 kB trail by as much as 1.3 ms at the p99,** since Kestrel codes, signs and verifies them.
+
+The next leader should wait at most 10 ms longer than one packet takes. It waited **14** in [a smaller simulation of an earlier commit](small-blocks.md).
+
+### Before the last fixes: against Agave
+
+    peers/run.sh
+
+This was last run at `7719002`, with an earlier protocol and coder. Agave 4.2.2's published crates and Kestrel did the same work in two alternating
+runs: 8 MB every 400 ms among 2,000 validators, at 15% loss. [The harness](../peers/README.md) says what each figure includes.
+
+| CPU ms for a block | Agave | Kestrel |
+| --- | --- | --- |
+| shredding | 92 to 110 | 12.2 to 14.9 |
+| rebuilding | 54 to 65 | 13.2 to 14.0 |
+| trees | 1,883 to 2,154 | 0.5 |
+| storing (only Kestrel syncs) | 84 to 100 | 3.1 to 3.7 |
+| the process, at median stake | 2,789 to 2,857 | 113 to 115 |
+| the process, at most stake | 4,226 to 4,235 | **1,641 to 1,690** |
+
+The aim was a twentieth. Agave has lean thread pools here, which halve its time. Most of the rest is its trees, which it shuffles anew for every shred.
+With the most stake, both sides mostly send, and Agave's validator would do that through XDP, which was not measured.

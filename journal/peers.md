@@ -194,7 +194,7 @@ Wire bytes and CPU are medians, and the wait for a core is the worst run's. L me
 
 ## Again at `3eb423ad`
 
-These are the runs behind [the benchmarks](../docs/benchmarks.md#against-gossipsub-and-commonware) and their plot, by the same method on another machine of that kind. No node died, and no block had a wrong hash.
+These ran by the same method on another machine of that kind. No node died, and no block had a wrong hash.
 The host kept the cores waiting for 25 to 49 s in all in each round with 16 nodes, and for 28, 2 and 1 s in those with 4.
 
 The transport's CPU time for 2 kB among 4 rose from 3.3 to 5.4 ms, and its p50 for 1 MB on a LAN from 10.6 to 13.3. Those of `cw-broadcast` rose too, by a quarter and an eighth.
@@ -340,3 +340,32 @@ So the machine may not explain it all. The two commits were not run alternately.
 | loss-15, 1000 kB | cw-broadcast | 2555 | never | 1.36 | 8.3 | 4 | N |
 | loss-15, 1000 kB | cw-coded | 794 | 1419 | 3.42 | 17.3 | 13 | L |
 | loss-15, 1000 kB | bare-tcp | 462 | 4412 | 1.25 | 2.6 | 3 | N |
+
+## Again at `72adb8e6`
+
+These are the runs behind [the benchmarks](../docs/benchmarks.md#against-gossipsub-and-commonware) and their plot, with wire format 7 and the control law. No node died, and no block had a wrong hash.
+The host kept the cores waiting for 64 to 223 s in all in each round, which is several times what it did before. Only the run at 15% loss was quiet, and it has Kestrel's best p99 for 1 MB.
+
+| p50; each p99 | transport | full-node | gossip-5 | gossip-8 | gossip-flood | cw-broadcast | cw-coded | bare-tcp |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| wan-16, 1000 kB | 78.5; 94.3, 91.2, 80.9 | 80.9; 102, 101, 88.0 | 136; 196, 197, 195 | 139; 208, 209, 194 | 147; 223, 228, 208 | 153; 384, 405, 389 | 108; 119, 123, 116 | 156; 180, 185, 165 |
+| wan-16, 100 kB | 39.9; 42.7, 43.2, 50.5 | 40.6; 43.3, 46.7, 42.1 | 59.0; 88.1, 89.8, 88.0 | 36.3; 64.0, 65.7, 71.9 | 37.7; 41.9, 52.1, 40.1 | 37.4; 42.0, 41.5, 41.0 | 55.7; 58.3, 59.6, 57.6 | 37.5; 40.5, 41.1, 38.2 |
+| wan-16, 2 kB | 26.9; 28.6, 27.8, 27.5 | 27.6; 28.6, 30.3, 28.6 | 52.1; 78.4, 78.4, 78.1 | 26.8; 53.9, 53.8, 53.3 | 26.6; 27.7, 27.6, 27.2 | 26.2; 29.6, 30.3, 28.8 | 52.5; 54.0, 54.2, 54.1 | 25.8; 26.4, 26.4, 26.2 |
+| wan-4, 1000 kB | 55.9; 58.8, 57.6, 57.7 | 57.0; 58.5, 58.4, 58.3 | 58.8; 64.2, 65.5, 62.9 | 56.0; 62.5, 64.3, 61.9 | 58.3; 106, 64.7, 63.7 | 56.9; 59.5, 60.6, 59.9 | 56.0; 61.2, 61.3, 61.1 | 52.0; 53.7, 54.8, 52.6 |
+| wan-4, 100 kB | 29.0; 29.9, 29.9, 29.7 | 29.5; 30.5, 30.4, 31.8 | 28.7; 29.4, 29.9, 29.4 | 28.8; 29.7, 29.7, 29.5 | 28.7; 29.9, 29.6, 29.4 | 28.2; 29.2, 29.8, 29.4 | 28.2; 28.9, 30.0, 29.0 | 27.5; 27.8, 28.0, 30.4 |
+| wan-4, 2 kB | 26.4; 27.2, 27.2, 26.7 | 27.0; 27.8, 30.9, 27.5 | 26.2; 27.4, 26.6, 26.6 | 26.2; 26.7, 26.6, 26.5 | 26.1; 26.7, 26.5, 26.8 | 26.0; 29.6, 26.4, 26.7 | 26.0; 26.5, 26.4, 26.4 | 25.6; 25.9, 25.9, 25.8 |
+| lan-4, 1000 kB | 9.9; 12.8, 12.8, 12.7 | 10.6; 14.5, 13.4, 16.2 | 10.8; 14.6, 18.0, 19.2 | 9.1; 17.6, 15.7, 14.6 | 10.3; 15.4, 16.0, 22.7 | 7.7; 11.0, 12.6, 11.3 | 11.3; 14.7, 16.5, 17.0 | 3.2; 5.6, 4.3, 5.0 |
+| lan-4, 100 kB | 2.3; 3.4, 3.2, 3.3 | 2.8; 4.3, 3.6, 4.7 | 1.9; 4.3, 3.0, 2.5 | 1.9; 2.7, 2.4, 3.1 | 1.8; 2.8, 2.9, 4.2 | 1.7; 2.6, 2.9, 2.8 | 1.9; 2.6, 2.4, 2.4 | 0.8; 1.1, 1.2, 1.1 |
+| lan-4, 2 kB | 1.2; 1.7, 2.0, 1.8 | 2.0; 2.9, 3.7, 3.1 | 0.9; 1.5, 1.7, 1.5 | 1.1; 1.5, 1.5, 1.5 | 1.0; 1.5, 1.6, 2.0 | 0.8; 2.5, 1.3, 1.8 | 0.9; 1.4, 1.1, 1.7 | 0.4; 0.7, 0.7, 0.8 |
+| loss-1, 100 kB | 39.6; 41.7 | 40.4; 41.8 | 158; 267 | 126; 215 | 87.3; 142 | 88.5; 311 | 80.6; 116 | 89.3; 147 |
+| loss-1, 1000 kB | 93.2; 160 | 108; 170 | 1190; 2937 | 1530; 3457 | 642; 2174 | 250; 740 | 472; 656 | 227; 531 |
+| loss-5, 100 kB | 41.6; 44.5 | 42.1; 45.3 | 229; 374 | 187; 274 | 136; 250 | 200; 971 | 187; 235 | 136; 976 |
+| loss-5, 1000 kB | 88.2; 119 | 93.6; 120 | 1000; 1646 | 1360; 2495 | 798; 1488 | 221; 1545 | 530; 654 | 231; 933 |
+| loss-15, 100 kB | 42.0; 45.3 | 42.8; 45.6 | 377; 713 | 326; 520 | 206; 487 | 1090; 4161 | 291; 408 | 205; 8655 |
+| loss-15, 1000 kB | 74.2; 82.6 | 77.7; 87.6 | 2080; never | 1660; 4050 | 1150; 2845 | 2360; never | 743; 1061 | 578; never |
+
+**The transport's CPU time for 2 kB among 16 was 7.4, 7.3 and 6.7 ms, against 4.3 before and an aim of 1.5.** The two commits did not alternate, and `cw-broadcast` stayed at 0.8, so the host may not explain it all.
+But four full nodes under `kestrel cluster`, side by side with `cc66ecaa`, took 5.7 ms for each block under both. Their packet threads took 3.9 ms, and got a core 22 times for each block where they had got it 36 times.
+So a nearly idle node's cost is wake-ups with cold caches, at up to 180 µs each on these machines. About 10 datagrams of control come for each block, and the peers have none.
+
+**A LAN whose links are not declared costs 2.4 times as much,** in the same set-up. With [so cheap a hop](price-of-a-hop.md), even 2 kB is relayed there, and a leader that relays probes everyone: 137 control packets a second, against 33.

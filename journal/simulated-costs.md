@@ -110,3 +110,33 @@ and under the old rates it was 0.85 to 1.73, so the test was wrong. The means di
 
 Two tests of open bugs stopped showing them, and neither bug was fixed. `no_node_says_that_it_is_overloaded_by_blocks_within_the_capacity` (401) now tries 41 seeds and not 6, and shows it again.
 `no_block_is_refused_once_the_links_have_mended` (380) met no refusal on 82 seeds. It keeps its 40 and has lost its mark, so it will fail if a later change brings the refusal back.
+
+## The third fit, which is not merged
+
+The real node has since lost its reader and send threads, and gained shards and the beat. The model's rates for packets still fit. What it lacks is a cost for each block. These are µs of the packet thread and the shards,
+for a block in 16 lanes among 2,000. The real ones are the medians of three runs of `72adb8e6` on a Zen 3, and the model's are arithmetic from those runs' counts of packets.
+
+| block | real | the model | with 200 µs for each block |
+| --- | --- | --- | --- |
+| 2 kB | 323 | 117 | 317 |
+| 20 kB | 395 | 175 | 375 |
+| 250 kB | 2,344 | 1,970 | 2,170 |
+
+`unmerged/simulated-shards.patch` adds that cost. It also replaces the reader and the send threads by shards, which a node takes by the real rule and which divide the work on shreds evenly.
+
+**It hardly moves a wait.** These are p50 and p99 in ms. Real processes ran twice on 8 cores of a busy Zen 5, or three times on 32 quiet ones where a cell has a range.
+
+| scenario | real | simulated | with the patch |
+| --- | --- | --- | --- |
+| `demo` | 62, 151; 59, 147 | 57, 144 | 60, 145 |
+| `promise` among 12 | 98, 165; **250, 598** | 91, 161 | 91, 160 |
+| `one-city` | **4 to 5**, 11 to 12 | 7, 10 | 7, 10 |
+| `thousand` among 40 | **52**, 170; **54**, 173 | 32, 151 | 32, 156 |
+| `many-small`, simulated for half its slots | **79 to 82, 206 to 214** | 36, 158 | 37, 161 |
+
+So under either model the p99 is within a fifth while a node has most of a core, but for one run of `promise`, whose 8 MB blocks stalled for a reason that was not traced. The median of `one-city` is off because
+a simulated sync takes 2 ms, and its real data is in memory. The last two rows have four or five nodes on a core, for which the launcher sets beats of 12 and 7 ms. **I had expected the missing costs to explain them.** They do not: the simulator never
+makes a node wait for a core. The costs matter for where a simulated node's limit lies.
+
+Of the 37 tests in `starved`, `promises` and `overloaded_lanes`, three changed. Two marked tests no longer showed their bugs, which the patch does not fix. Among 300 random scenarios one overload began to fail, and another ceased to.
+The fixes of overload were being judged by those same tests, so the patch was left out.

@@ -1,4 +1,6 @@
 //! The packet thread of a simulated node and those that read and send for it, as clocks that work moves on.
+//!
+//! A real node has shards in place of those helpers (bug 759). See `journal/simulated-costs.md`.
 
 use kestrel_adversary::Traffic;
 use kestrel_protocol::Train;
