@@ -112,3 +112,7 @@ It has seven validators, since one that has lost its disk may vote twice, and so
 
 It passed 12 of 12 runs without loss, and 60 of 60 at 15% loss, on a machine with far more work than cores. A copy that ordered blocks as they arrived failed the check in its first stage.
 No run counted how often an anchor was ordered through a later one, so the runs say little about that rule.
+
+## A start at a node that has a root
+
+At a node that has a root in any lane, `start_from_cut` only replaces the starts that are still awaited, and is `set_cut` for the other lanes.
