@@ -53,6 +53,12 @@ Of 211 ms the packet thread has 116, the shards 74, the API 12 and the store 8. 
 | 8% | packing |
 | 8% | sleeping and waking |
 
+On 32 quiet Zen 3 cores a block takes 183 to 199 ms, and 185 to 190 at `cc66ecaa`. A later profile with one shard had 28% in `sendmmsg`, 8% in writing datagrams out, 6.5% in choosing whom to probe, 5% each in choosing zones,
+reading answers and storing, and 8% in the API. Making the three that are pure computation free would save a fifth, so they were left.
+
+A block of 8 MB is about 22,000 shreds, 6,000 maps and 8,000 other messages out, and the answers in. So one of 4 MB is some 30,000 packets, on machines whose four validators [shared 25,000 a second](where-the-time-goes.md#the-limit).
+That alone would explain why such a leader took 1.1 s there.
+
 Coding and hashing are 6 ms. **Probes and maps are over half of the whole,** and shreds, the API and the store alone come to about 70. So 60 needs a leader that hardly probes.
 
 Probes were left as they are, since no way was found to make them rarer at no cost, and there was no time to simulate 1,000 nodes under the four faults. These are calculations:
@@ -66,16 +72,30 @@ Probes were left as they are, since no way was found to make them rarer at no co
 
 The trial waits for each block to be durable before it begins the next. A block of 8 MB takes 16 to 20 ms, where the aim allows 8. The shards code it in about 2, and the core signs it in about 3.
 The write thread is busy for 11 to 13 ms, in memory mostly with fresh pages. The slot's record comes before that, and the block's after it. So the store's rate bounds the call, and one call at a time cannot reach even that.
+A trace on the disk showed six or seven writes of sets in each call, which took 7 to 8 ms together, and four syncs with three small writes, which took 2.5. So the disk alone is over the aim's 8 ms.
 
 ## `small-committee`
 
 With lanes, relaying only trades copies between links. The old rule priced a leader's copies as if it relayed for nobody. At 25 Gbit/s even that sends directly, but a measured limit has blocks relayed, which adds work to a cluster that is short of processors.
 Now a block of up to four fifths of the others' mean goes directly on any link, and a larger one is priced only by its excess. The gain was not measured alone on real nodes.
 
-**At 512 MB/s the cluster still collapses.** In two runs 27 and 28% of the pairs came within 1 s, leaders refused over half of their blocks, and 576,000 and 739,000 packets met full queues. Four shards from the start did not help. Two causes are likely, and neither was shown:
+**At 512 MB/s the cluster is at the machine's limit, and the aim is missed.** With sockets of 4 MB, two early runs had 27 and 28% of the pairs within 1 s, and 576,000 and 739,000 packets met full queues.
+With 32 MB and [bug 2860](bugs/2860-a-stream-was-kept-for-a-former-ward.md) fixed, three runs on 32 Zen 3 cores had 99.3, 74 and 99.0%, where `cc66ecaa` had 25 to 33. The two changes were not run apart.
+Leaders refused 7, 105 and 10 blocks of 1,000, and the p99 was 300 ms at best. At 256 MB/s one run held, with a p99 of 157.
 
-- On 12 cores at 195 MB/s, a node took 10.7 CPU ms for each MB. At 512 that is 27 cores, besides the launcher. Shards had 29% of the machine, packet threads 19%, the API and the launcher 30%, and the store 21%.
-- Five leaders together send each member 22 Gbit/s for a quarter of the slot, and sockets had 4 MB. `Links::fastest` limits a wave to what a node reads, but never below the common link. Try a cap of 8 Gbit/s on `direct_rate` next.
+A node takes 9.4 CPU ms for each MB there, so the five take 24 cores, besides the launcher. All five blocks come at a slot's start, and then wait for cores. This is a profile of 205 MB/s on 12 Zen 5 cores, which were 81% busy:
+
+| share of the cores | |
+| --- | --- |
+| 31% | the shards: copying 4, hashing 3.5, coding 3.3, writing datagrams out 2.9, system calls 4.5, signatures about 3 |
+| 18% | the store, of which 9 are tmpfs allocating pages in `fallocate` |
+| 11% | the packet threads, with no function over 1 |
+| 10% | the API, with every block read back |
+| 10% | the launcher, which makes the blocks and hashes what it reads |
+
+- **A cap on `direct_rate` gains nothing, and was not built.** Declaring links of 10 Gbit/s caps it at 8, and gave 96% and 36 refusals in one run. With sockets of 32 MB the two better runs dropped no packet anyway.
+- Huge pages for tmpfs doubled the store's share on that virtual machine.
+- The first second is the worst. Until a leader has seen the other lanes it has large blocks relayed, and the receivers then get up to a spare shred for each new one. One of the smaller runs never recovered from its first slot.
 
 ## Wrong guesses
 
