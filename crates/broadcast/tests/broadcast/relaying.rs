@@ -2,13 +2,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_protocol::{
     Body, Counter, Event, Fingerprint, Message, RelayMapId, Route, Shown, ValidatorFile,
-    ValidatorIndex,
+    ValidatorIndex, WaveTrees, default_map,
 };
 use kestrel_shred::{Place, Slot};
 
 use crate::net::{Disk, Net, Sent, bytes, file, id_of, ms};
-use crate::scene::Scene;
-use crate::traffic::{message, shred_in, wave_shred};
+use crate::scene::{Scene, VICTIM};
+use crate::traffic::{announcement, message, shred_in, wave_shred};
 
 /// Three layers, and no repair to hide behind.
 fn unaided(stakes: impl IntoIterator<Item = u64>) -> Net {
@@ -270,6 +270,34 @@ fn sets_that_are_rebuilt_before_their_relay_map_comes_are_relayed_like_any_other
         rebuilt + scene.count(Counter::RelayedShreds)
     };
     assert_eq!(relayed(true), relayed(false));
+}
+
+// Bug 2861.
+#[test]
+#[should_panic(expected = "were held back")]
+fn a_head_passes_on_all_the_shreds_of_one_tree_without_waiting() {
+    // Slow links make a shred count for as much as it does at a rare head among thousands.
+    let mut file = file([1; 10]);
+    file.validators.iter_mut().for_each(|it| it.link_mbit = 5);
+    file.validators[VICTIM.get()].link_mbit = 10_000;
+    let mut scene = Scene::among(Net::new(file));
+    let (slot, id) = (Slot(1), RelayMapId::FIRST_WAVE);
+    scene.net.run_to_slot(slot.0);
+    let mut map = default_map(&scene.net.cluster, slot);
+    map.shape.has_bands = true;
+    scene.net.inject(0, VICTIM.get(), announcement(&scene.net, 0, slot.0, id, &map));
+    scene.trees = WaveTrees::new(&scene.net.cluster, slot, id, &map);
+    scene.sets = scene.net.shred(slot.0, None, &bytes(2_200_000, 1));
+    let first = (16..=254).step_by(2).find(|&it| scene.tree(0, it).head() == VICTIM).unwrap();
+    for (index, number) in (first..=first + 1).flat_map(|it| (0..16).map(move |nth| (it, nth))) {
+        scene.send_whole(number, index);
+        scene.net.run(2);
+    }
+    assert_eq!(scene.count(Counter::RelayedShreds), 32);
+    let sent = scene.count(Counter::RelayedPackets);
+    scene.net.run(300);
+    assert!(sent > 0);
+    assert_eq!(scene.count(Counter::RelayedPackets) - sent, 0, "packets were held back");
 }
 
 #[test]
