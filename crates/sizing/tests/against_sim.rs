@@ -133,10 +133,8 @@ fn it_finds_the_loss_at_which_blocks_become_late() {
 
 /// The simulated cliff is not steep, so the planner must follow its slope: within twelve points, from a chance that
 /// a few dozen blocks just show to one at which most are late.
-// Bug 716.
-// Bug 2702.
+// Bugs 716 and 2702.
 #[test]
-#[should_panic(expected = "at 48")]
 fn its_chance_of_a_late_block_follows_the_simulator_down_the_cliff() {
     const BLOCKS: usize = 24;
     let chances = [48, 50, 52, 56, 60].map(|step| {
@@ -330,7 +328,6 @@ fn with_lanes_it_predicts_the_traffic_to_each_node() {
 
 // Bug 2702.
 #[test]
-#[should_panic(expected = "at a loss of 0.42")]
 fn with_lanes_no_block_is_late_at_the_loss_that_it_calls_safe() {
     for shape in TREE_SHAPES {
         let keys = format!("{shape}\nlanes.count = 4\nvalidators.stake = 'equal'");

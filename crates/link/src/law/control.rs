@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::flows::Reading;
 use super::grant::{Grant, Load};
+use super::idle::{Idle, Tally};
 use super::signs::Signs;
 use super::{Circumstances, LONGEST_WINDOW};
 use crate::policy::{LEAST_SHARE_OF_DECLARED, PROMISED_LOSS};
@@ -67,6 +68,7 @@ pub(super) enum State {
 pub(super) struct Period {
     pub inward: Option<Reading>,
     pub outward: Option<Reading>,
+    pub tally: Tally,
     /// The most that was sent and received in the latest periods, since a queue shows late.
     pub most_sent: Rate,
     pub most_received: Rate,
@@ -115,6 +117,7 @@ pub(super) struct Control {
     pub was_delayed: bool,
     /// The share of the datagrams that the paths themselves lose, once any has been seen.
     seen_loss: Option<f64>,
+    idle: Idle,
     /// For how many periods in a row too much has been lost.
     lossy_periods: usize,
     /// How many of them lost too much themselves. One outage lowers the share for several periods, and is no limit.
@@ -158,11 +161,6 @@ impl Control {
         } else {
             FIRST_QUEUE
         };
-        // Under this rate it is a stall or the weather that holds a node up, and not the traffic.
-        let least = match queue > LONG_QUEUE {
-            true => LEAST_GRANT,
-            false => given.declared.min(ORDINARY_LINK).times(LEAST_SHARE_OF_DECLARED),
-        };
         let is_lossy = ways().any(|it| self.is_lossy(now, &it.reading));
         self.lossy_periods = if is_lossy { self.lossy_periods + 1 } else { 0 };
         let is_losing =
@@ -170,6 +168,13 @@ impl Control {
         let losing = usize::from(ways().any(|it| is_losing(&it.reading)));
         self.losing_periods = if is_lossy { self.losing_periods + losing } else { 0 };
         self.trial.take_if(|_| !is_lossy);
+        // Under this rate it is a stall or the weather that holds a node up, and not the traffic.
+        let floor = given.declared.min(ORDINARY_LINK).times(LEAST_SHARE_OF_DECLARED);
+        // A buffer that fills at once shows no growing queue, but unlike one after a stall it goes on overflowing.
+        let stays_full = losing > 0
+            && self.losing_periods > LONGEST_WINDOW
+            && ways().any(|it| it.reading.delay > LONG_QUEUE);
+        let least = if queue > LONG_QUEUE || stays_full { LEAST_GRANT } else { floor };
         self.is_queued = queue > longest;
         self.is_calm = ways().all(|it| {
             it.reading.delay < NO_DELAY && !loses_over(&it.reading, self.path_loss() - LOSS_MARGIN)
@@ -203,12 +208,16 @@ impl Control {
         if ways().any(|it| overflows(&it.reading, self.most_expected_loss)) {
             self.signs.note_overflow(now);
         }
-        let is_harmed = now < self.short_until
-            && period.inward.is_some_and(|it| loses_over(&it, PROMISED_LOSS));
+        let is_harmed =
+            now < self.short_until && period.inward.is_some_and(|it| loses_over(&it, explained));
         self.signs.note(now, period, given, self.state == State::Full || is_harmed);
         self.grow(period, given);
         if let Some(reading) = period.inward {
             self.follow_loss(1.0 - reading.share, given);
+        }
+        let idle = self.idle.note(period.tally, floor).filter(|_| self.grant.is_none());
+        if let Some((idle, reading)) = idle.zip(period.inward) {
+            self.take_idle_loss(idle, &reading, given);
         }
         self.grant.take_if(|it| now > it.cut_at + GRANT_LIFETIME || it.rate() >= given.declared);
     }
@@ -334,6 +343,15 @@ impl Control {
             Some(_) => 0.0,
         };
         self.seen_loss = Some(self.path_loss() + weight * (lost - self.path_loss()));
+    }
+
+    /// Takes a loss beyond the promise for the paths' own at once, as far as the node has had it while `idle`. Liars can
+    /// raise that figure, so the median flow must bear it out, and so must the probes if there are any.
+    fn take_idle_loss(&mut self, idle: f64, reading: &Reading, given: &Circumstances) {
+        let shown = idle.min(1.0 - reading.share + 2.0 * reading.doubt);
+        if shown.min(given.probes_loss.unwrap_or(1.0)) > PROMISED_LOSS {
+            self.seen_loss = Some(self.path_loss().max(shown));
+        }
     }
 }
 

@@ -83,6 +83,8 @@ pub(super) struct Flows {
     delays: VecDeque<f64>,
     waverings: VecDeque<f64>,
     queue: f64,
+    /// What all flows together have sent and handled since this was last taken.
+    counted: (f64, f64),
 }
 
 impl Flows {
@@ -106,9 +108,12 @@ impl Flows {
             *flow = new();
         } else if handled == 0 {
             return;
-        } else if now < std::mem::replace(&mut flow.heard_at, now) + LONGEST_SILENCE {
-            flow.sent += f64::from(sent);
-            flow.handled += f64::from(handled);
+        } else {
+            let (sent, handled) = (f64::from(sent), f64::from(handled));
+            self.counted = (self.counted.0 + sent, self.counted.1 + handled);
+            if now < std::mem::replace(&mut flow.heard_at, now) + LONGEST_SILENCE {
+                (flow.sent, flow.handled) = (flow.sent + sent, flow.handled + handled);
+            }
         }
         let lag = sample.lag.wrapping_sub(flow.origin).cast_signed();
         flow.least = Some(flow.least.map_or(lag, |it| it.min(lag)));
@@ -116,6 +121,10 @@ impl Flows {
 
     pub(super) fn queue(&self) -> f64 {
         self.queue
+    }
+
+    pub(super) fn take_counted(&mut self) -> (f64, f64) {
+        std::mem::take(&mut self.counted)
     }
 
     pub(super) fn forget(&mut self, peer: ValidatorIndex) {

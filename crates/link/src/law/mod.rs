@@ -17,6 +17,7 @@
 mod control;
 mod flows;
 mod grant;
+mod idle;
 mod signs;
 #[cfg(test)]
 mod tests;
@@ -28,6 +29,7 @@ use rustc_hash::FxHashMap;
 
 use self::control::{Control, LATER_QUEUE, LOSS_MARGIN, Period, State};
 use self::flows::{Flows, MEMORY, Sample};
+use self::idle::Tally;
 use crate::cluster::epoch::ValidatorIndex;
 use crate::envelope::{Counts, Lines};
 use crate::io::env::Env;
@@ -231,6 +233,8 @@ impl Law {
         given: &Circumstances,
         voice: impl Fn(ValidatorIndex) -> f64,
     ) {
+        let (sent, handled) = self.inward.take_counted();
+        let bytes_handled = self.traffic.received - self.recent.counted.1.received;
         self.recent.end_period(now, self.traffic);
         // Blocks come in bursts until a grant spreads them, so until then only what outlasts a slot counts.
         let slot =
@@ -249,6 +253,7 @@ impl Law {
             &Period {
                 inward,
                 outward,
+                tally: Tally { sent, handled, bytes_handled },
                 most_sent,
                 most_received,
                 received,

@@ -14,6 +14,8 @@ struct World {
     buffer: f64,
     route: f64,
     loss: f64,
+    /// The loss that the node's probes show, if it sends any.
+    probed: Option<f64>,
     /// So many senders skip three numbers of four, and claim an ever longer delay.
     liars: u32,
     are_sets_short: bool,
@@ -29,6 +31,7 @@ const CALM: World = World {
     buffer: 1.0,
     route: 0.03,
     loss: 0.0,
+    probed: None,
     liars: 0,
     are_sets_short: false,
     is_outward: false,
@@ -115,7 +118,7 @@ impl Rig {
             are_sets_short: world.are_sets_short || dropped > 0.2 * offered,
             is_all_wanted: offered < world.offered_mbit,
             median: None,
-            probes_loss: None,
+            probes_loss: world.probed,
             slot_len: PERIOD,
             declared: Rate::mbit(1000),
         };
@@ -178,15 +181,12 @@ fn a_stall_is_no_limit_and_lowers_none() {
 #[test]
 fn a_node_that_never_catches_up_grants_what_it_reads_and_says_why() {
     for (backlog, part) in [(ms(0), Bottleneck::Link), (ms(900), Bottleneck::Processor)] {
-        let (mut rig, world) = (
-            Rig::warmed(),
-            World { offered_mbit: 300.0, link_mbit: 40.0, is_heeded: false, ..CALM },
-        );
+        let (mut rig, world) = (Rig::warmed(), World { link_mbit: 4.0, is_heeded: false, ..CALM });
         rig.law.note_backlog(backlog);
         rig.run(world, 10);
         assert!(!rig.law.is_overloaded(rig.now), "leaders have not had the time to follow");
         let grant = rig.run(world, 30)[29];
-        assert!(grant.is_some_and(|it| (20.0..50.0).contains(&it)), "{grant:?}");
+        assert!(grant.is_some_and(|it| (2.0..5.0).contains(&it)), "{grant:?}");
         assert!(rig.law.is_overloaded(rig.now));
         assert_eq!(rig.law.bottleneck(rig.now), Some(part));
         rig.run(World { is_heeded: false, ..CALM }, 30);
@@ -244,15 +244,42 @@ fn cuts_that_do_not_relieve_the_loss_are_taken_back() {
     assert!(grants[10].is_some() && grants[30..].iter().all(Option::is_none), "{grants:?}");
 }
 
-// Bug 652. A socket holds seconds of so slow a node's traffic. Where a buffer is full at once, the delay rises as in a stall,
-// and so the grant keeps its floor.
+// Bugs 652 and 2701.
 #[test]
 fn a_node_that_reads_less_than_the_floor_of_a_grant_grants_what_it_reads() {
-    for (buffer, granted) in [(8.0, 2.0..5.0), (1.0, 7.0..16.0)] {
+    for buffer in [8.0, 1.0] {
         let (mut rig, world) =
             (Rig::warmed(), World { link_mbit: 4.0, buffer, is_heeded: false, ..CALM });
         let grant = rig.run(world, 40)[39];
-        assert!(grant.is_some_and(|it| granted.contains(&it)), "{grant:?} with {buffer}");
+        assert!(grant.is_some_and(|it| (2.0..5.0).contains(&it)), "{grant:?} with {buffer}");
         assert!(rig.law.is_overloaded(rig.now));
     }
+}
+
+// Bug 2702.
+#[test]
+fn what_an_idle_node_loses_too_is_no_limit_but_a_policer_behind_it_is() {
+    let idle = World { offered_mbit: 2.0, loss: 0.45, buffer: 0.0, ..CALM };
+    let busy = World { offered_mbit: 90.0, are_sets_short: true, ..idle };
+    let mut rig = Rig::default();
+    rig.run(idle, 10);
+    assert!(rig.run(busy, 50).iter().all(Option::is_none));
+    let grants = rig.run(World { offered_mbit: 300.0, ..busy }, 100);
+    assert!(grants[30..].iter().all(|it| it.is_some_and(|it| it < 150.0)), "{grants:?}");
+}
+
+#[test]
+fn loss_that_only_the_probes_or_only_the_numbers_show_hides_no_policer() {
+    for (loss, probed) in [(0.0, 0.7), (0.7, 0.01)] {
+        let (mut rig, policed) = (Rig::default(), World { buffer: 0.0, ..CALM });
+        rig.run(World { offered_mbit: 2.0, loss, probed: Some(probed), ..policed }, 10);
+        assert!(rig.run(World { offered_mbit: 200.0, ..policed }, 10)[9].is_some(), "{loss}");
+    }
+}
+
+#[test]
+fn liars_cannot_hide_a_policer_from_an_idle_node() {
+    let (mut rig, policed) = (Rig::default(), World { buffer: 0.0, liars: 3, ..CALM });
+    rig.run(World { offered_mbit: 4.0, ..policed }, 10);
+    assert!(rig.run(World { offered_mbit: 200.0, ..policed }, 10)[9].is_some());
 }
