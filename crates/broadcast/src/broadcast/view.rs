@@ -40,7 +40,7 @@ impl Broadcast {
     /// [`PublishError::OverCapacity`](crate::leader::errors::PublishError::OverCapacity).
     pub fn capacity_bytes_per_second(&self, link: &Link, now: Time) -> u64 {
         let (env, rate) = (&link.env, self.links(link, now).of_a_lane(&link.env));
-        (Shares::fitting(env, self.leader.shares.advice(rate)) as f64
+        (Shares::fitting(env, self.leader.shares.advice.told(rate)) as f64
             / env.cluster.clock().slot_len.as_secs_f64()) as u64
     }
 

@@ -116,7 +116,7 @@ impl Admission {
         self.review_at = env.now + REVIEW_PERIOD.max(REVIEW_FOR_A_MEMBER * members);
         self.links = Links::new(env, out, env.now, self.slot);
         self.links.divide(env, shares);
-        let steady = shares.steadied(self.links.of_a_lane(env));
+        let steady = shares.advice.steadied(self.links.of_a_lane(env));
         self.fitting = Shares::fitting(env, shares.level().min(self.links.led).max(steady));
         self.part_of_pace = shares.part_of_pace(env, self.slot, self.outlook.likely_bytes);
         let boost = self.probe(env, out, first_wave);

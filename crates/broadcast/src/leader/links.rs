@@ -42,6 +42,9 @@ pub(crate) struct Links {
     pub(crate) capacity: f64,
     /// The same for this node's link alone.
     pub(super) led: f64,
+    /// The same without the dip that follows a cut, if the median member has a grant. One node's dips are deep and long, but
+    /// it is then only a sample of the links that the median has measured.
+    led_steadily: f64,
     /// The same for the link that this node declares.
     led_as_declared: f64,
     /// The same for the members' links, if there is one to send each copy.
@@ -78,13 +81,18 @@ impl Links {
             let claim = heard(rank, FRESH_FOR).flatten().into_iter().chain(most(member)).min();
             claim.map_or(RateCode::NONE, RateCode::of)
         };
-        let own = own.into_iter().chain(env.me.and_then(|me| most(epoch.member(me)?))).min();
+        let most_own = env.me.and_then(|me| most(epoch.member(me)?));
+        let [own, steady] = [own, out.law.grant_without_dip().filter(|_| median.is_some())]
+            .map(|it| it.into_iter().chain(most_own).min());
+        let links = Self::of(env, slot, loss, own, median);
+        let rise = own.zip(steady).map_or(1.0, |(own, steady)| steady.0 as f64 / own.0 as f64);
         Self {
             reported: epoch.members().iter().enumerate().map(credible).collect(),
             is_full: (own.is_some() && out.law.is_fresh(now))
                 || (median.is_some() && !out.law.has_mended()),
             fears_bursts: out.law.fears_bursts(now),
-            ..Self::of(env, slot, loss, own, median)
+            led_steadily: links.led * rise,
+            ..links
         }
     }
 
@@ -126,6 +134,7 @@ impl Links {
             spare_time_per_shred: spare.time_for(MAX_DATAGRAM_BYTES + IP_UDP_BYTES),
             capacity: relayed.min(led) * bytes_per_shred,
             led: led * bytes_per_shred,
+            led_steadily: led * bytes_per_shred,
             led_as_declared: shreds_per_second(
                 env.link_rate.times(USABLE_SHARE),
                 MAX_DATAGRAM_BYTES,
@@ -184,7 +193,7 @@ impl Links {
         let by_stake =
             self.relayed * links_per_copy(env, env.schedule().running(env.now).unwrap_or_default());
         let shared = self.relayed.min(self.led_as_declared).min(by_stake);
-        self.led.min(shared / env.lanes().count() as f64)
+        self.led_steadily.min(shared / env.lanes().count() as f64)
     }
 
     /// Whether a measurement, and not the declared links, decides the capacity.

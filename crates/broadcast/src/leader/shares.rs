@@ -11,6 +11,7 @@ use kestrel_link::rate_limiter::Rate;
 use kestrel_link::time::{Time, ms};
 use kestrel_shred::{Header, PAYLOAD_BYTES, Slot};
 
+use super::advice::Advice;
 use crate::policy::{HANDLING_TIME, PROMISED_WITHIN, SEEN_WITHIN, SEND_BY};
 
 /// The other leaders have seen a block this long after it was begun.
@@ -35,16 +36,6 @@ const ROOM_TO_GROW: f64 = 1.25;
 /// What some lanes leave is lent to the others, but the level takes this long to double. All lanes may have become busy
 /// at once, which their refused blocks do not show.
 const DOUBLING_TIME: Duration = ms(700);
-
-/// A grant probes and backs off every few seconds, but a client sizes its blocks for longer. So clients are told the mean
-/// of about this time, as far as that is no more than these factors below and above the present figure.
-const STEADYING_TIME: Duration = ms(3000);
-const STEADIED: (f64, f64) = (1.7, 2.0);
-/// The mean includes the times at which grants probe beyond the limit, so clients are told this much of it. A mean that
-/// lies below the present figure has some of that margin already.
-const ADVISED: f64 = 0.97;
-/// What the members carry is about this many times their first grants, which leave room to drain the queues.
-const FIRST_DIP: f64 = 1.2;
 
 /// A lane's latest block.
 #[derive(Clone, Copy, Default)]
@@ -86,8 +77,7 @@ pub struct Shares {
     /// The bytes a second that the network carries, and that one lane may take.
     capacity: f64,
     level: f64,
-    /// What this node can count on in a lane, without its wavering.
-    steady: f64,
+    pub(crate) advice: Advice,
     /// Whether a grant sets the capacity. Otherwise the carriers' budgets divide the links, and any lane may take all.
     is_divided: bool,
     /// That grant.
@@ -112,12 +102,7 @@ impl Shares {
         self.accounts.resize(env.lanes().count(), Account::default());
         let lent = if self.is_divided { self.level / self.capacity } else { 0.0 };
         let most = lent * passed.div_duration_f64(DOUBLING_TIME).exp2();
-        let kept = (-passed.div_duration_f64(STEADYING_TIME)).exp();
-        self.steady = of_a_lane + (self.steady - of_a_lane) * kept;
-        self.steady = match (self.is_divided, is_measured) {
-            (false, true) => of_a_lane * FIRST_DIP,
-            _ => self.steadied(of_a_lane),
-        };
+        self.advice.note(env.now, median.map(|_| of_a_lane));
         (self.capacity, self.is_divided) = (capacity.max(1.0), is_measured);
         let fair = 1.0 / self.accounts.len() as f64;
         let part = if is_measured { self.water_level(env).min(most).max(fair) } else { 1.0 };
@@ -233,20 +218,6 @@ impl Shares {
         };
         time_for(largest)
             .min(LONGEST_BATCH + time_for(env.cluster.settings().coding.set_bytes() as f64))
-    }
-
-    /// The bytes a second that clients are told, if the grants leave so much `of_a_lane` just now.
-    pub(crate) fn advice(&self, of_a_lane: f64) -> f64 {
-        let steady = self.steadied(of_a_lane);
-        if self.is_divided { steady.min(ADVISED * steady.max(of_a_lane)) } else { steady }
-    }
-
-    /// That figure without its wavering.
-    pub(super) fn steadied(&self, of_a_lane: f64) -> f64 {
-        match self.is_divided {
-            true => self.steady.clamp(of_a_lane / STEADIED.0, of_a_lane * STEADIED.1),
-            false => of_a_lane,
-        }
     }
 
     /// The bytes a second that one lane may take.

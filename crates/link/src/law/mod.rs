@@ -273,7 +273,12 @@ impl Law {
         self.control.grant.map(|it| it.rate())
     }
 
-    /// The same, if most of the members that it hears are full too. Those that it does not hear are then taken to be like it.
+    /// The same, but no less than the rate to which it returns after a cut.
+    pub fn grant_without_dip(&self) -> Option<Rate> {
+        self.control.grant.map(|it| it.rate().max(it.carried))
+    }
+
+    /// The grant, if most of the members that it hears are full too. Those that it does not hear are then taken to be like it.
     pub fn shared_grant(&self) -> Option<Rate> {
         self.grant().filter(|_| self.are_peers_full)
     }

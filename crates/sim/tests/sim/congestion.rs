@@ -101,7 +101,6 @@ fn an_overloaded_network_delivers_most_of_what_it_carries_and_says_how_much_that
 
 // Bug 717.
 #[test]
-#[should_panic(expected = "is over 30% out")]
 fn every_figure_for_the_capacity_of_an_overloaded_network_is_near_the_truth() {
     for ((_, seed), record) in overloads(&Vec::from_iter((5..35).map(|seed| (4.0, seed)))) {
         let settled = record.script.time_of(SETTLED as f64);
