@@ -72,8 +72,9 @@ pub(super) struct Period {
     /// The most that was sent and received in the latest periods, since a queue shows late.
     pub most_sent: Rate,
     pub most_received: Rate,
+    pub sent: Rate,
     pub received: Rate,
-    /// The same in this period alone.
+    /// What was received in this period alone.
     pub just_received: Rate,
     /// What was being sent so long ago that any harm of it would have shown.
     pub sent_earlier: Rate,
@@ -87,15 +88,18 @@ struct Way {
     reading: Reading,
     offered: Rate,
     passed: f64,
+    /// 0 for the way in, and 1 for the way out.
+    side: usize,
+    /// What was offered in just the time that the reading covers, which may be far less than the most of the latest periods.
+    lately_offered: Rate,
 }
 
 /// A run of periods that were full for their loss.
 #[derive(Clone, Copy)]
 struct Trial {
     began: Time,
-    /// The most that was offered meanwhile, and the share of it that was handled.
-    offered: Rate,
-    share: f64,
+    /// For each side, the most that was offered meanwhile, and the share of it that was handled.
+    peaks: [(Rate, f64); 2],
     /// The lowest share of the whole run.
     lowest: f64,
     grant_before: Option<Grant>,
@@ -248,17 +252,21 @@ impl Control {
 
     fn ways(&self, period: &Period) -> [Option<Way>; 2] {
         let slowing = |it: &Reading| 1.0 + it.growth.max(0.0);
-        let way = |reading, offered| Way {
+        let way = |side, reading, [offered, lately_offered]: [Rate; 2]| Way {
             reading,
             offered,
             passed: self.kept(&reading) / slowing(&reading),
+            side,
+            lately_offered,
         };
+        let received = [period.most_received, period.received];
+        // A node with little duty sends little, and finds the way out full only because its peers are.
+        let sent = [period.most_sent.max(received[0]), period.sent.max(received[1])];
+        let offered =
+            |it: &Reading| received.map(|rate| rate.times(slowing(it) / it.share.max(0.05)));
         [
-            period
-                .inward
-                .map(|it| way(it, period.most_received.times(slowing(&it) / it.share.max(0.05)))),
-            // A node with little duty sends little, and finds the way out full only because its peers are.
-            period.outward.map(|it| way(it, period.most_sent.max(period.most_received))),
+            period.inward.map(|it| way(0, it, offered(&it))),
+            period.outward.map(|it| way(1, it, sent)),
         ]
     }
 
@@ -307,21 +315,22 @@ impl Control {
         if self.lossy_periods == 0 || self.is_queued || is_delayed {
             return false;
         }
-        let (offered, share) = (way.offered, way.reading.share);
+        let share = way.reading.share;
         let trial = self.trial.get_or_insert(Trial {
             began: now,
-            offered,
-            share,
+            peaks: Default::default(),
             lowest: share,
             grant_before: self.grant,
         });
-        if offered > trial.offered {
-            (trial.offered, trial.share) = (offered, share);
+        // The first readings still cover the time before the loss, when more was handled.
+        let peak = &mut trial.peaks[way.side];
+        if self.lossy_periods >= LONGEST_WINDOW && way.lately_offered > peak.0 {
+            *peak = (way.lately_offered, share);
         }
         trial.lowest = trial.lowest.min(share);
         let is_no_better = now > trial.began + TRIAL.0
-            && offered < trial.offered.times(TRIAL.1)
-            && share < trial.share * TRIAL.2;
+            && way.offered < peak.0.times(TRIAL.1)
+            && share < peak.1 * TRIAL.2;
         if is_no_better {
             self.grant = trial.grant_before;
             self.seen_loss = Some(1.0 - trial.lowest);

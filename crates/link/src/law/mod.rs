@@ -235,6 +235,7 @@ impl Law {
     ) {
         let (sent, handled) = self.inward.take_counted();
         let bytes_handled = self.traffic.received - self.recent.counted.1.received;
+        let tally = Tally { sent, handled, bytes_handled };
         self.recent.end_period(now, self.traffic);
         // Blocks come in bursts until a grant spreads them, so until then only what outlasts a slot counts.
         let slot =
@@ -245,7 +246,7 @@ impl Law {
         };
         let [inward, outward] = [&mut self.inward, &mut self.outward]
             .map(|it| it.read(now, (window, any_rise), &voice));
-        let ((most_sent, most_received), [_, received, _]) =
+        let ((most_sent, most_received), [sent, received, _]) =
             (self.recent.most(), self.recent.now());
         let sent_earlier = self.recent.rates.back().map_or(Rate(0), |it| it.0);
         self.control.step(
@@ -253,9 +254,10 @@ impl Law {
             &Period {
                 inward,
                 outward,
-                tally: Tally { sent, handled, bytes_handled },
+                tally,
                 most_sent,
                 most_received,
+                sent,
                 received,
                 just_received: self.recent.just_received,
                 sent_earlier,

@@ -244,6 +244,17 @@ fn cuts_that_do_not_relieve_the_loss_are_taken_back() {
     assert!(grants[10].is_some() && grants[30..].iter().all(Option::is_none), "{grants:?}");
 }
 
+// Bug 2900. Late waves and their repair keep the offer over the link for seconds, whatever is granted.
+#[test]
+fn a_link_that_shrinks_behind_a_short_queue_is_not_taken_for_a_lossy_path() {
+    let wide =
+        World { offered_mbit: 160.0, link_mbit: 1000.0, buffer: 0.0, is_heeded: false, ..CALM };
+    let mut rig = Rig::default();
+    rig.run(wide, 100);
+    let grants = rig.run(World { offered_mbit: 65.0, link_mbit: 40.0, ..wide }, 100);
+    assert!(grants[30..].iter().all(|it| it.is_some_and(|it| it < 55.0)), "{grants:?}");
+}
+
 // Bugs 652 and 2701.
 #[test]
 fn a_node_that_reads_less_than_the_floor_of_a_grant_grants_what_it_reads() {
