@@ -41,6 +41,8 @@ pub(crate) const RENEWAL_LEAD: Duration = ms(30_000);
 const CLUSTER_CHALLENGE_SPACING: Duration = Duration::from_micros(500);
 /// A round trip is the least of this many samples, since queues only ever add to it.
 const ROUND_TRIP_SAMPLES: usize = 3;
+/// A queue shows only once it has been passed, and may have grown since. So it counts this many times, for this long.
+const PATIENCE_FOR_A_QUEUE: (u32, Duration) = (3, Duration::from_millis(500));
 /// A peer is no longer hurried for a sample once it has left this many probes unanswered.
 const TRIES_FOR_A_SAMPLE: u32 = 8;
 /// The loss is an average over about this many probes, since runs of loss even out slowly.
@@ -164,6 +166,8 @@ pub struct Peers {
     first_probes_lost: f64,
     loss_samples: f64,
     loss_sampled_at: Time,
+    /// How much longer an answer may take because this node's own datagrams queue, and until when.
+    held_up: (Duration, Time),
 }
 
 impl Peers {
@@ -171,6 +175,7 @@ impl Peers {
     pub fn new(key: Secret<16>, cluster: &Cluster, now: Time) -> Self {
         let (addresses, watched) = Default::default();
         let mut peers = Self {
+            held_up: Default::default(),
             key,
             addresses,
             latest_generation: 0,
@@ -464,6 +469,15 @@ impl Peers {
         }
     }
 
+    /// Notes for how long this node's datagrams have been queueing. Its probes do too, and a leader that took the members
+    /// for down would give all the duty to the few that had answered.
+    pub fn note_queueing(&mut self, now: Time, delay: Duration) {
+        let (times, lifetime) = PATIENCE_FOR_A_QUEUE;
+        if delay * times >= self.held_up.0 || now >= self.held_up.1 {
+            self.held_up = (delay * times, now + lifetime);
+        }
+    }
+
     /// What is known of each member of `epoch`, by rank. If hardly anyone answers, it is this node
     /// that is cut off or was paused, and then everyone counts as up.
     pub fn observations(&self, now: Time, epoch: &Epoch) -> Vec<Observation<'_>> {
@@ -472,10 +486,11 @@ impl Peers {
 
     /// The same for any one rank, which costs far less if only a few are wanted.
     pub fn observer<'a>(&'a self, now: Time, epoch: &Epoch) -> impl Fn(usize) -> Observation<'a> {
+        let held_up = if now < self.held_up.1 { self.held_up.0 } else { Duration::ZERO };
         let observe = move |rank: usize| {
             let watched = self.watched.get(&epoch.members()[rank].index);
             let round_trip = watched.and_then(|it| it.round_trips.iter().min().copied());
-            let patience = round_trip.unwrap_or(UNKNOWN_ROUND_TRIP) + UNRESPONSIVE_AFTER;
+            let patience = round_trip.unwrap_or(UNKNOWN_ROUND_TRIP) + UNRESPONSIVE_AFTER + held_up;
             Observation {
                 is_up: watched
                     .and_then(|it| it.unanswered)

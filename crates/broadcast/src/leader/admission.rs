@@ -40,6 +40,11 @@ const PROBE: (f64, Duration) = (1.5, ms(250));
 /// If nothing at all has queued by then, its pace goes on to double in this time.
 const PROBE_DOUBLES_IN: Duration = ms(170);
 
+/// In a pressed lane, a block goes at this part of its pace until the one before has left. It is still seen in time.
+const BESIDE_ANOTHER: f64 = 0.4;
+/// A block that would wait longer than this behind its leader's earlier ones is queued.
+const SHORT_WAIT: Duration = ms(110);
+
 /// A review looks at every member several times. With this long between two for each, it takes under 1% of a core.
 const REVIEW_FOR_A_MEMBER: Duration = Duration::from_micros(20);
 
@@ -117,8 +122,13 @@ impl Admission {
         self.links = Links::new(env, out, env.now, self.slot);
         self.links.divide(env, shares);
         let steady = shares.advice.steadied(self.links.of_a_lane(env));
+        let is_pressed = shares.is_pressed(env, self.slot);
+        let steady = if is_pressed { steady.min(self.links.of_a_lane(env)) } else { steady };
         self.fitting = Shares::fitting(env, shares.level().min(self.links.led).max(steady));
         self.part_of_pace = shares.part_of_pace(env, self.slot, self.outlook.likely_bytes);
+        if is_pressed && self.links.is_limited() && shares.is_in_use(env, self.slot) {
+            self.part_of_pace *= BESIDE_ANOTHER;
+        }
         let boost = self.probe(env, out, first_wave);
         first_wave.set_pace(
             env,
@@ -162,8 +172,19 @@ impl Admission {
         self.outlook.likely_bytes as f64 > self.fitting as f64 * SLACK
     }
 
-    /// The most sets in a batch. They all arrive only as it ends.
-    pub(super) fn most_sets_at_once(&self, env: &Env) -> usize {
+    /// Whether measured links would keep the block waiting behind this node's earlier blocks of the lane and their laps.
+    fn is_queued(&self, env: &Env, shared: &Shared) -> bool {
+        let lane = env.lanes().lane_of(self.slot);
+        let waves: Duration = shared.sending.iter().filter(|it| it.0 == lane).map(|it| it.1).sum();
+        let laps = shared.first_wave_paces.get(&lane).map(|it| it.backlog(env.now));
+        self.links.is_limited() && waves + laps.unwrap_or_default() > SHORT_WAIT
+    }
+
+    /// The most sets in a batch. They all arrive only as it ends, and none is signed long before it can leave.
+    pub(super) fn most_sets_at_once(&self, env: &Env, shared: &Shared) -> usize {
+        if self.is_queued(env, shared) {
+            return 1;
+        }
         let most = largest_batch(&env.cluster, self.links.common);
         let bytes = self.links.capacity * self.part_of_pace * LONGEST_BATCH.as_secs_f64();
         let sets = env.cluster.settings().coding.sets(bytes as usize);
@@ -193,11 +214,19 @@ impl Admission {
         let next = Slot(self.slot.0 + env.lanes().count() as u64);
         let is_long = slot_len > 2 * NOTICED_WITHIN && bytes / 3 > self.fitting;
         let may_wait = usize::from(!is_long || env.signer(next) == Ok(env.public_key));
-        let is_busy = shared.sending.iter().filter(|&&it| it != lane).count() as f64 >= at_once
-            || shared.sending.iter().filter(|&&it| it == lane).count() > may_wait;
+        // Where duty is uneven, the pace is below the share, and blocks that fit would pile up.
+        let slots = first_wave.time_for(env, bytes).div_duration_f64(slot_len);
+        let piles_up =
+            slots > 1.0 && shared.shares.is_pressed(env, self.slot) && self.is_queued(env, shared);
+        if piles_up {
+            self.fitting = self.fitting.min((bytes as f64 / slots) as usize);
+        }
+        let is_busy = piles_up
+            || shared.sending.iter().filter(|it| it.0 != lane).count() as f64 >= at_once
+            || shared.sending.iter().filter(|it| it.0 == lane).count() > may_wait;
         let has_room = || !is_busy && shared.shares.has_room(env, self.slot, bytes);
         let may_begin = match self.stage {
-            Stage::PassedOver(_, fitted) if bytes > fitted && !self.has_mended(fitted) => {
+            Stage::PassedOver(_, fitted) if bytes > fitted && !self.has_mended(out, fitted) => {
                 bytes <= self.fitting && (has_room() || out.law.has_mended())
             }
             _ => !self.is_over_capacity() || has_room(),
@@ -208,10 +237,12 @@ impl Admission {
         if let Stage::Unasked = self.stage {
             self.stage = Stage::WaitingSince(env.now);
         }
+        // Two long blocks that meet are both late, so the next leader is left more time to see one.
+        let notice = if is_long { NOTICED_WITHIN * 3 / 2 } else { NOTICED_WITHIN };
         if let Stage::WaitingSince(since) = self.stage
             && (is_too_long
                 || shared.has_later_block
-                || env.now >= since + slot_len.saturating_sub(NOTICED_WITHIN))
+                || env.now >= since + slot_len.saturating_sub(notice))
         {
             self.stage = Stage::PassedOver(env.now, self.fitting);
         }
@@ -227,9 +258,10 @@ impl Admission {
         true
     }
 
-    /// Whether the grant has risen far beyond what `fitted`, and the block will soon fit.
-    fn has_mended(&self, fitted: usize) -> bool {
-        self.fitting as f64 >= WAVERING * fitted as f64
+    /// Whether the grant has risen far beyond what `fitted`, and the block will soon fit. The median alone may jump.
+    fn has_mended(&self, out: &Outputs, fitted: usize) -> bool {
+        (out.law.has_mended() || out.law.grant().is_none())
+            && self.fitting as f64 >= WAVERING * fitted as f64
             && WAVERING * self.fitting as f64 >= self.outlook.likely_bytes as f64
     }
 

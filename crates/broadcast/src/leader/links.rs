@@ -24,6 +24,9 @@ use crate::tree::pace::{self, USABLE_SHARE};
 /// Even if duty is as even as it gets, the busiest members send this many copies of the stream.
 pub(super) const EVEN_DUTY: f64 = 9.0 / 8.0;
 
+/// Relays send in bursts. Behind policers no queue takes those, so only this much of the median grant can be used.
+const UNQUEUED: f64 = 0.8;
+
 /// Laps may take this much of a grant, whatever the blocks leave, divided by the root of the number of lanes.
 const LEAST_SHARE_FOR_LAPS: f64 = 0.35;
 
@@ -70,6 +73,7 @@ impl Links {
         let has_most = epoch.voice_of(|rank| of(rank).is_some()) >= 0.5;
         let median = has_most.then(|| epoch.median(|rank| of(rank).or(Some(declared))));
         let (own, median) = (own.filter(is_limit), median.flatten().filter(is_limit));
+        let median = median.map(|it| if out.law.is_policed(now) { it.times(UNQUEUED) } else { it });
         let loss = out.loss().unwrap_or(0.0);
         // Where most links carry a part of what they declare, no member gains duty by claiming more, or by saying nothing.
         let most = |member: &Member| {

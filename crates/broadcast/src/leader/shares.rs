@@ -3,10 +3,14 @@
 //! Every node sees every signed set, so each keeps the same account without any message. A lane is served at the
 //! *level*, and owes what it has signed beyond that. A block within the level is always taken, and a larger one once its
 //! lane owes next to nothing.
+//!
+//! Near the limit a refusal is the harm, so a lane has credit. Beyond it, credit is only a standing queue. So a lane is
+//! *pressed*, and has next to none, once it has run out and passed over a slot, or while the node has a long queue.
 
 use std::time::Duration;
 
 use kestrel_link::io::env::Env;
+use kestrel_link::law::Law;
 use kestrel_link::rate_limiter::Rate;
 use kestrel_link::time::{Time, ms};
 use kestrel_shred::{Header, PAYLOAD_BYTES, Slot};
@@ -25,6 +29,14 @@ const MOST_OWED: Duration = ms(500);
 /// A grant dips for a second after each cut, which must not cost a block that the network carries. So a block of up to this
 /// many times the level is taken while its lane owes up to so many seconds.
 const CREDIT: (f64, f64) = (1.7, 0.5);
+/// A pressed lane may still owe this much of a slot, or the time between its blocks would go unused.
+const PRESSED_CREDIT: f64 = 0.4;
+/// Nodes' accounts differ, so a lane that passes over a slot with this much of its credit used has run out.
+const RUN_OUT: f64 = 0.6;
+/// While signed blocks are behind, what mends them takes the rest of the links, and lanes get this much of the level.
+const WHILE_BEHIND: f64 = 0.6;
+/// Another leader's sets take about this many times what the capacity suggests, since duty is uneven.
+const OTHERS_TAKE: f64 = 1.25;
 /// The first slot with room is looked for among this many.
 const MOST_SLOTS_BACK: usize = 65;
 /// A block takes as much of the network as this many more bytes would, since short sets need more spare shreds.
@@ -52,6 +64,9 @@ struct Account {
     earlier_paid: f64,
     /// The part of its bytes that the lane was to have saved up before.
     part_saved: f64,
+    pressed_until: Time,
+    /// The slot of the latest set of another leader, and when that will have left.
+    others: (Slot, Time),
 }
 
 impl Account {
@@ -80,6 +95,9 @@ pub struct Shares {
     pub(crate) advice: Advice,
     /// Whether a grant sets the capacity. Otherwise the carriers' budgets divide the links, and any lane may take all.
     is_divided: bool,
+    /// Whether this node has a long queue, and whether signed blocks are behind for that or any other overload.
+    is_swamped: bool,
+    is_behind: bool,
     /// That grant.
     pub(crate) median: Option<Rate>,
     /// The bytes that a lane could have sent at the level until `reviewed_at`.
@@ -117,6 +135,28 @@ impl Shares {
         }
     }
 
+    /// Notes how the latest period of the `law` went, and whether it left sets short.
+    pub(crate) fn note_strain(&mut self, env: &Env, law: &Law, are_sets_short: bool) {
+        let is_overloaded = (self.is_divided || law.grant().is_some())
+            && self.accounts.iter().any(|it| env.now < it.pressed_until);
+        self.is_swamped = law.is_swamped();
+        self.is_behind = self.is_swamped || (is_overloaded && are_sets_short);
+    }
+
+    fn account(&self, env: &Env, slot: Slot) -> Option<&Account> {
+        self.accounts.get(usize::from(env.lanes().lane_of(slot).0))
+    }
+
+    /// Whether the lane of `slot` is known to be offered more than it carries.
+    pub(super) fn is_pressed(&self, env: &Env, slot: Slot) -> bool {
+        self.is_swamped || self.account(env, slot).is_some_and(|it| env.now < it.pressed_until)
+    }
+
+    /// Whether another leader is still sending an earlier block of the lane of `slot`.
+    pub(super) fn is_in_use(&self, env: &Env, slot: Slot) -> bool {
+        self.account(env, slot).is_some_and(|it| it.others.0 < slot && env.now < it.others.1)
+    }
+
     /// The part of the capacity up to which every lane can have what it wants.
     fn water_level(&self, env: &Env) -> f64 {
         let whole = self.capacity * env.cluster.clock().slot_len.as_secs_f64();
@@ -146,7 +186,8 @@ impl Shares {
     }
 
     fn served(&self, now: Time) -> f64 {
-        self.served + self.level * (now - self.reviewed_at).min(SEND_BY).as_secs_f64()
+        let level = self.level * if self.is_behind { WHILE_BEHIND } else { 1.0 };
+        self.served + level * (now - self.reviewed_at).min(SEND_BY).as_secs_f64()
     }
 
     /// What a lane may owe, and yet begin a block of this many `bytes`.
@@ -186,11 +227,33 @@ impl Shares {
         } else {
             account.earlier_paid = account.earlier_paid.max(account.began) + bytes;
         }
+        if env.signer(header.slot) != Ok(env.public_key) {
+            let likely = account.bytes.max(account.bytes_before) as usize;
+            let rate = self.capacity * self.part_of_pace(env, header.slot, likely);
+            let takes = (OTHERS_TAKE * bytes / rate.max(1.0)).min(SEND_BY.as_secs_f64());
+            let ends =
+                account.others.1.max(env.now - TIME_TO_SEE / 2) + Duration::from_secs_f64(takes);
+            account.others = (header.slot, ends.min(env.now + MOST_OWED));
+        }
         self.accounts[lane] = account;
     }
 
     fn begin(&self, env: &Env, before: &Account, slot: Slot, began: f64) -> Account {
+        let in_a_slot = self.in_a_slot(env);
+        // A slot that is passed over while the lane has credit left had no block, or no leader.
+        let credit = match env.now < before.pressed_until {
+            true => 0.0,
+            false => RUN_OUT * Self::credit_at(self.level, in_a_slot, before.bytes),
+        };
+        let has_run_out = slot.0 > before.slot.0 + env.lanes().count() as u64
+            && before.paid_at(in_a_slot) - before.began > in_a_slot + credit;
         Account {
+            pressed_until: if has_run_out {
+                env.now + DEMAND_LIFETIME
+            } else {
+                before.pressed_until
+            },
+            others: before.others,
             slot,
             bytes: BYTES_FOR_A_BLOCK,
             bytes_before: before.bytes,
@@ -198,7 +261,7 @@ impl Shares {
             is_own: env.signer(slot) == Ok(env.public_key),
             seen_at: env.now,
             began,
-            earlier_paid: before.paid_at(self.in_a_slot(env)),
+            earlier_paid: before.paid_at(in_a_slot),
             part_saved: self.part_to_save(env, slot),
         }
     }
@@ -228,13 +291,12 @@ impl Shares {
     /// Whether the lane of `slot` has room by now for a block of more than the level, which has this many `bytes`.
     pub(super) fn has_room(&self, env: &Env, slot: Slot, bytes: usize) -> bool {
         let (lanes, in_a_slot, served) = (env.lanes(), self.in_a_slot(env), self.served(env.now));
-        let Some(account) = self.accounts.get(usize::from(lanes.lane_of(slot).0)) else {
-            return true;
-        };
+        let Some(account) = self.account(env, slot) else { return true };
         let slot_len = env.cluster.clock().slot_len;
         // A block has to travel too, so it may begin while the last is still on its way.
         let early = self.level * SEEN_WITHIN.min(slot_len / 2).as_secs_f64();
-        let credit = Self::credit_at(self.level, in_a_slot, bytes as f64);
+        let most = if self.is_pressed(env, slot) { PRESSED_CREDIT * in_a_slot } else { f64::MAX };
+        let credit = Self::credit_at(self.level, in_a_slot, bytes as f64).min(most);
         // A block's sets are seen as they leave, so more of them may follow.
         let is_open = !account.has_ended && account.bytes > 0.0;
         let to_come =

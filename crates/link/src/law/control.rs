@@ -121,6 +121,7 @@ pub(super) struct Control {
     pub was_delayed: bool,
     /// The share of the datagrams that the paths themselves lose, once any has been seen.
     seen_loss: Option<f64>,
+    probes_loss: Option<f64>,
     idle: Idle,
     /// For how many periods in a row too much has been lost.
     lossy_periods: usize,
@@ -137,14 +138,19 @@ pub(super) struct Control {
 }
 
 impl Control {
+    /// The share of the datagrams that the paths themselves lose. The onset of an overload passes for some of that. But first
+    /// waves are sized by the probes, so under a grant a loss that those do not bear out is a strain.
     pub(super) fn path_loss(&self) -> f64 {
-        self.seen_loss.map_or(PROMISED_LOSS, |it| it.min(MOST_PATH_LOSS))
+        let seen = self.seen_loss.map_or(PROMISED_LOSS, |it| it.min(MOST_PATH_LOSS));
+        let borne_out = |probed: f64| (2.0 * probed).min(PROMISED_LOSS.max(probed) + LOSS_MARGIN);
+        self.grant.and(self.probes_loss).map_or(seen, |it| seen.min(borne_out(it)))
     }
 
     pub(super) fn step(&mut self, now: Time, period: &Period, given: &Circumstances) {
         if given.are_sets_short {
             self.short_until = now + SHORT_FOR;
         }
+        self.probes_loss = given.probes_loss;
         // The probes' loss rests on few samples.
         let explained = self.path_loss().max(PROMISED_LOSS);
         self.most_expected_loss =

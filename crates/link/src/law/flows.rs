@@ -27,6 +27,8 @@ const STEADY_RISE: f64 = 3.0;
 const NOISE_PERIODS: usize = 60;
 /// A queue is forgotten by so many seconds in each period, so that a rise which was a route's does not stand.
 const LEAK: f64 = 0.002;
+/// Fewer receipts than this have no median to speak of. They count only with more than this voice, or from every peer.
+const WITNESSES: (usize, f64) = (3, 1.0 / 3.0);
 
 /// What has become of the datagrams of one flow so far.
 #[derive(Clone, Copy, Debug)]
@@ -85,9 +87,16 @@ pub(super) struct Flows {
     queue: f64,
     /// What all flows together have sent and handled since this was last taken.
     counted: (f64, f64),
+    /// Whether the samples are what the peers say, and not what this node has seen.
+    is_hearsay: bool,
 }
 
 impl Flows {
+    /// The flows that receipts tell of.
+    pub(super) fn outward() -> Self {
+        Self { is_hearsay: true, ..Self::default() }
+    }
+
     pub(super) fn note(&mut self, now: Time, peer: ValidatorIndex, sample: Sample) {
         let new = || Flow {
             latest: sample,
@@ -164,6 +173,13 @@ impl Flows {
                 flow.floors = [None, flow.floors[0]];
                 flow.floors[1].is_some()
             });
+        }
+        let is_few = heard.len() < WITNESSES.0.min(self.flows.len());
+        if self.is_hearsay
+            && is_few
+            && heard.iter().map(|it| it.weights[1]).sum::<f64>() <= WITNESSES.1
+        {
+            return None;
         }
         let delay = median(&heard, |it| it.delay)?;
         let growth = self.follow_delay(delay, (window, any));

@@ -40,7 +40,7 @@ pub(super) struct Load {
     pub proved: Rate,
     /// What has arrived without any delay, as a multiple of the most that ever did while the node was full.
     pub beyond_limit: f64,
-    /// The median grant, as a multiple of what it was then.
+    /// The median grant, as a multiple of what it was then. It had been cut about as deep as this node's.
     pub median_rise: f64,
 }
 
@@ -104,7 +104,7 @@ impl Grant {
             self.mended_by =
                 Some(self.mended_by.unwrap_or(1.0) * DISPROOF.1 * load.proved.0 as f64 / rate);
         } else if rate > self.carried.0 as f64 * MENDED.0
-            || load.median_rise > MENDED.0
+            || load.median_rise * self.depth > MENDED.0
             || load.beyond_limit > MENDED.1
         {
             self.mended_by.get_or_insert(1.0);

@@ -27,7 +27,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
-use self::control::{Control, LATER_QUEUE, LOSS_MARGIN, Period, State};
+use self::control::{Control, FIRST_QUEUE, LATER_QUEUE, LOSS_MARGIN, Period, State};
 use self::flows::{Flows, MEMORY, Sample};
 use self::idle::Tally;
 use crate::cluster::epoch::ValidatorIndex;
@@ -54,6 +54,9 @@ const TOO_SLOW: (f64, f64) = (0.7, 0.5);
 /// A new process that has had so many bytes of waves doubles the rate of its repair in this time. It then finds its limit
 /// before it has far passed it.
 const SLOW_START: (u64, Duration) = (128 << 10, ms(400));
+/// A limit without a queue is found only by losing datagrams, so first waves then cover this much. More would call for
+/// second copies.
+const POLICED_LOSS: f64 = 0.029;
 /// Dropped packets are remembered for this long.
 const OVERFLOW_LIFETIME: Duration = ms(1000);
 
@@ -137,13 +140,15 @@ pub struct Law {
     disk_slow_until: Time,
     /// Whether the latest reading of any shard's socket has left a queue in it.
     is_behind: bool,
+    /// The seconds by which datagrams were delayed in the latest period, there and back.
+    delay: f64,
 }
 
 /// Measuring.
 impl Law {
     pub(crate) fn new(started: Time) -> Self {
         let recent = Recent { counted: (started, Traffic::default()), ..Recent::default() };
-        Self { started, recent, ..Self::default() }
+        Self { started, recent, outward: Flows::outward(), ..Self::default() }
     }
 
     #[inline]
@@ -246,6 +251,8 @@ impl Law {
         };
         let [inward, outward] = [&mut self.inward, &mut self.outward]
             .map(|it| it.read(now, (window, any_rise), &voice));
+        let delays = [inward, outward].into_iter().flatten().map(|it| it.delay);
+        self.delay = delays.filter(|&it| it > LATER_QUEUE).sum();
         let ((most_sent, most_received), [sent, received, _]) =
             (self.recent.most(), self.recent.now());
         let sent_earlier = self.recent.rates.back().map_or(Rate(0), |it| it.0);
@@ -367,12 +374,28 @@ impl Law {
         self.is_at_limit() && self.is_behind
     }
 
+    /// Whether a long queue stands in spite of the grant.
+    pub fn is_swamped(&self) -> bool {
+        self.control.grant.is_some() && self.inward.queue().max(self.outward.queue()) > FIRST_QUEUE
+    }
+
+    /// Whether the limit drops datagrams without ever queueing them.
+    pub fn is_policed(&self, now: Time) -> bool {
+        self.control.grant.is_some() && !self.control.was_delayed && !self.fears_bursts(now)
+    }
+
+    /// How much longer than usual a round trip takes, if queues are known to be the cause.
+    pub fn queueing(&self, now: Time) -> Duration {
+        let is_known = self.control.grant.is_some() || self.fears_bursts(now);
+        Duration::from_secs_f64(if is_known { self.delay.max(0.0) } else { 0.0 })
+    }
+
     /// The loss for which first waves are sized, where this much has been `measured`. A full link loses more if it is
     /// sent more.
     pub(crate) fn loss_to_cover(&self, measured: f64) -> f64 {
-        self.control
-            .grant
-            .map_or(measured, |_| measured.min(self.control.path_loss() + LOSS_MARGIN))
+        let least = if self.control.was_delayed { 0.0 } else { POLICED_LOSS };
+        let most = self.control.path_loss() + LOSS_MARGIN;
+        self.control.grant.map_or(measured, |_| measured.min(most).max(least))
     }
 
     pub fn has_overflowed(&self, now: Time) -> bool {

@@ -23,6 +23,8 @@ struct World {
     is_outward: bool,
     /// Whether the senders keep to the grant.
     is_heeded: bool,
+    /// Whether only the liars are heard.
+    are_others_silent: bool,
 }
 
 const CALM: World = World {
@@ -36,6 +38,7 @@ const CALM: World = World {
     are_sets_short: false,
     is_outward: false,
     is_heeded: true,
+    are_others_silent: false,
 };
 
 #[derive(Default)]
@@ -91,6 +94,9 @@ impl Rig {
         }
         for (peer, sums) in (0..).zip(&mut self.sums) {
             let is_liar = peer < world.liars;
+            if world.are_others_silent && !is_liar {
+                continue;
+            }
             sums.0 += datagrams(passed + dropped) * if is_liar { 4.0 } else { 1.0 };
             sums.1 += handled;
             let lie = if is_liar { (self.now - Time(0)).as_secs_f64() / 2.0 } else { 0.0 };
@@ -150,6 +156,24 @@ fn three_senders_of_eight_cannot_make_a_node_full_and_five_can() {
         assert!(never_grants(World { liars: 3, are_sets_short: true, is_outward, ..CALM }));
         assert!(!never_grants(World { liars: 5, are_sets_short: true, is_outward, ..CALM }));
     }
+}
+
+// Bug 2705.
+#[test]
+fn liars_cannot_make_a_node_full_by_being_the_only_ones_to_answer() {
+    let world = World { is_outward: true, ..CALM };
+    let mut rig = Rig::default();
+    rig.run(world, 20);
+    let world = World { liars: 2, are_others_silent: true, are_sets_short: true, ..world };
+    assert!(rig.run(world, 50).iter().all(Option::is_none));
+}
+
+// Bug 2704.
+#[test]
+fn behind_a_policer_a_loss_that_the_probes_do_not_show_stops_the_growth() {
+    let world = World { offered_mbit: 300.0, buffer: 0.0, probed: Some(0.0), ..CALM };
+    let grants = Rig::default().run(world, 50);
+    assert!(grants[10..].iter().all(|it| it.is_some_and(|it| it < 110.0)), "{grants:?}");
 }
 
 // Bug 819.

@@ -192,32 +192,16 @@ fn a_drawn_scenario_reads_back_from_its_file() {
     }
 }
 
-/// The scenarios of the search that fail for the open bugs 2704 and 2705, each of which has a marked test below.
-const KNOWN_TO_FAIL: [&str; 8] = [
-    "explore-77-overload",
-    "explore-99-overload",
-    "explore-159-overload",
-    "explore-228-lanes",
-    "explore-236-overload",
-    "explore-248-overload",
-    "explore-252-overload",
-    "explore-267-overload",
-];
-
 #[test]
-fn the_promises_hold_in_three_hundred_random_scenarios_but_for_known_bugs() {
+fn the_promises_hold_in_three_hundred_random_scenarios() {
     let threads = std::thread::available_parallelism().unwrap();
-    let failures = explore(0..300, threads, |_| {});
-    let first_findings = Vec::from_iter(failures.iter().map(|it| it.findings[0].to_string()));
-    let names = Vec::from_iter(failures.iter().map(|it| it.scenario.name.as_str()));
-    assert_eq!(names, KNOWN_TO_FAIL, "{first_findings:?}");
-    let mut findings = failures.iter().flat_map(|it| &it.findings);
-    assert!(findings.all(|it| it.concern == kestrel_check::report::Concern::Timeliness));
+    let failures = explore(0..300, threads, |_| {}).into_iter();
+    let first_findings = failures.map(|it| (it.scenario.seed, it.findings[0].to_string()));
+    assert_eq!(Vec::from_iter(first_findings), []);
 }
 
 // Bug 2704.
 #[test]
-#[should_panic(expected = "of the bytes signed under overload")]
 fn the_bytes_that_are_signed_in_a_random_overload_are_on_time() {
     let failures = explore(99..100, NonZeroUsize::MIN, |_| {});
     assert_eq!(failures.first().map(|it| it.findings[0].to_string()), None);
@@ -225,7 +209,6 @@ fn the_bytes_that_are_signed_in_a_random_overload_are_on_time() {
 
 // Bug 2705.
 #[test]
-#[should_panic(expected = "reported the slot missing")]
 fn no_block_is_held_past_its_deadline_while_most_members_are_down() {
     let failures = explore(228..229, NonZeroUsize::MIN, |_| {});
     assert_eq!(failures.first().map(|it| it.findings[0].to_string()), None);

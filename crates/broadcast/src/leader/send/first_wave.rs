@@ -250,6 +250,12 @@ impl FirstWave {
         (self.wave.time_per_shred * shreds(true)).max(self.time_on_link(env) * shreds(false))
     }
 
+    /// How long the rest of a block of this many `bytes` takes to leave.
+    pub(in crate::leader) fn time_left(&self, env: &Env, bytes: usize) -> Duration {
+        let taken = self.sets.len() * env.cluster.settings().coding.set_bytes();
+        self.wave.backlog() + self.time_for(env, bytes.saturating_sub(taken))
+    }
+
     /// How long a shred takes on the link that this node declares.
     fn time_on_link(&self, env: &Env) -> Duration {
         // A leader without heads sends every copy itself.
