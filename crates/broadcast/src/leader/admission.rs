@@ -126,7 +126,9 @@ impl Admission {
         let steady = if is_pressed { steady.min(self.links.of_a_lane(env)) } else { steady };
         self.fitting = Shares::fitting(env, shares.level().min(self.links.led).max(steady));
         self.part_of_pace = shares.part_of_pace(env, self.slot, self.outlook.likely_bytes);
-        if is_pressed && self.links.is_limited() && shares.is_in_use(env, self.slot) {
+        // Among several lanes, blocks that overlap even out.
+        let must_yield = is_pressed && self.links.is_limited() && env.lanes().count() == 1;
+        if must_yield && shares.is_in_use(env, self.slot) {
             self.part_of_pace *= BESIDE_ANOTHER;
         }
         let boost = self.probe(env, out, first_wave);

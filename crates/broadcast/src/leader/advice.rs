@@ -11,8 +11,9 @@ use crate::policy::SEND_BY;
 
 /// The mean is of about this time. Nothing from before the first grant counts in it.
 const STEADYING_TIME: Duration = ms(4000);
-/// It is never over this many times the present figure.
-const MOST_AHEAD: f64 = 2.0;
+/// It is never over this many times the present figure, with one lane and with several. One lane's excess waits at its
+/// leader, but that of several meets on the links.
+const MOST_AHEAD: (f64, f64) = (2.0, 1.05);
 /// Nor is it under the present figure by this factor for longer than this. Grants that have taken a lull for mended links
 /// are cut again sooner.
 const MOST_BEHIND: (f64, Duration) = (1.7, ms(1000));
@@ -28,6 +29,7 @@ pub(crate) struct Advice {
     noted_at: Time,
     /// When the mean was last not far behind.
     near_at: Time,
+    pub(super) has_lanes: bool,
 }
 
 impl Advice {
@@ -48,7 +50,8 @@ impl Advice {
     pub(super) fn steadied(&self, of_a_lane: f64) -> f64 {
         let has_risen = self.noted_at > self.near_at + MOST_BEHIND.1;
         let least = if has_risen { of_a_lane / MOST_BEHIND.0 } else { 0.0 };
-        if self.weight > 0.0 { self.mean.clamp(least, of_a_lane * MOST_AHEAD) } else { of_a_lane }
+        let most = of_a_lane * if self.has_lanes { MOST_AHEAD.1 } else { MOST_AHEAD.0 };
+        if self.weight > 0.0 { self.mean.clamp(least, most) } else { of_a_lane }
     }
 
     /// What clients are told then.

@@ -29,8 +29,9 @@ const MOST_OWED: Duration = ms(500);
 /// A grant dips for a second after each cut, which must not cost a block that the network carries. So a block of up to this
 /// many times the level is taken while its lane owes up to so many seconds.
 const CREDIT: (f64, f64) = (1.7, 0.5);
-/// A pressed lane may still owe this much of a slot, or the time between its blocks would go unused.
-const PRESSED_CREDIT: f64 = 0.4;
+/// A pressed lane may still owe this much of a slot, or the time between its blocks would go unused. One of several
+/// may owe more, since their overlaps even out.
+const PRESSED_CREDIT: (f64, f64) = (0.4, 0.75);
 /// Nodes' accounts differ, so a lane that passes over a slot with this much of its credit used has run out.
 const RUN_OUT: f64 = 0.6;
 /// While signed blocks are behind, what mends them takes the rest of the links, and lanes get this much of the level.
@@ -120,6 +121,7 @@ impl Shares {
         self.accounts.resize(env.lanes().count(), Account::default());
         let lent = if self.is_divided { self.level / self.capacity } else { 0.0 };
         let most = lent * passed.div_duration_f64(DOUBLING_TIME).exp2();
+        self.advice.has_lanes = self.accounts.len() > 1;
         self.advice.note(env.now, median.map(|_| of_a_lane));
         (self.capacity, self.is_divided) = (capacity.max(1.0), is_measured);
         let fair = 1.0 / self.accounts.len() as f64;
@@ -295,7 +297,8 @@ impl Shares {
         let slot_len = env.cluster.clock().slot_len;
         // A block has to travel too, so it may begin while the last is still on its way.
         let early = self.level * SEEN_WITHIN.min(slot_len / 2).as_secs_f64();
-        let most = if self.is_pressed(env, slot) { PRESSED_CREDIT * in_a_slot } else { f64::MAX };
+        let slots = if lanes.count() == 1 { PRESSED_CREDIT.0 } else { PRESSED_CREDIT.1 };
+        let most = if self.is_pressed(env, slot) { slots * in_a_slot } else { f64::MAX };
         let credit = Self::credit_at(self.level, in_a_slot, bytes as f64).min(most);
         // A block's sets are seen as they leave, so more of them may follow.
         let is_open = !account.has_ended && account.bytes > 0.0;
