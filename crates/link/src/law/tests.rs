@@ -162,7 +162,7 @@ fn three_senders_of_eight_cannot_make_a_node_full_and_five_can() {
 #[test]
 fn liars_cannot_make_a_node_full_by_being_the_only_ones_to_answer() {
     let world = World { is_outward: true, ..CALM };
-    let mut rig = Rig::default();
+    let mut rig = Rig { law: Law::new(Time(0)), ..Rig::default() };
     rig.run(world, 20);
     let world = World { liars: 2, are_others_silent: true, are_sets_short: true, ..world };
     assert!(rig.run(world, 50).iter().all(Option::is_none));
