@@ -88,7 +88,11 @@ impl Case {
     }
 
     fn failures_of(&self, count: usize, fail: fn(&BlockReport) -> bool) -> f64 {
-        let short = self.set(&format!("slots={}", FIRST_MEASURED_SLOT + 2));
+        self.failures_in_runs_of(2, count, fail)
+    }
+
+    fn failures_in_runs_of(&self, slots: u64, count: usize, fail: fn(&BlockReport) -> bool) -> f64 {
+        let short = self.set(&format!("slots={}", FIRST_MEASURED_SLOT + slots));
         let blocks = (0..).flat_map(|seed| short.set(&format!("seed={seed}")).simulate().per_block);
         let blocks = blocks.filter(|block| block.slot.0 >= FIRST_MEASURED_SLOT && block.pairs > 0);
         let failures = Vec::from_iter(blocks.take(count).map(|block| f64::from(fail(&block))));
@@ -177,18 +181,31 @@ fn it_finds_the_loss_that_is_too_much_for_a_first_wave_alone() {
     }
 }
 
+/// A chance of one in 10,000 is not none, and no few blocks can show it. So the planner must agree with many blocks, both there
+/// and where failures are common enough to be counted.
 // Bug 2703.
 #[test]
-#[should_panic(expected = "[0.125, 1.0] at 180")]
 fn it_finds_the_fixed_rate_at_which_later_waves_are_needed() {
+    const BLOCKS: usize = 200;
     // Later waves are off, since one may also overtake a first wave that would have been enough.
-    let needs_later_wave: Failure = (|risk| risk.later_wave_chance, |block| block.on_time < 1.0);
-    let case = |shreds| {
+    let needs_later_wave = |block: &BlockReport| block.on_time < 1.0;
+    let case = |shreds: u32| {
         let keys = format!("{}\nprotocol.shreds_per_set = {shreds}", TREE_SHAPES[0]);
         Case::new(&keys, PROMISE).set("protocol.tail_ms=0").set("protocol.later_waves=false")
     };
-    let width = agree_on_the_cliff((128..=220).rev().step_by(4), 0, needs_later_wave, case);
-    assert!(width <= 32, "the cliff is {width} wide");
+    let chance = |shreds| (shreds, case(shreds).plan().steady.later_wave_chance);
+    let chances = Vec::from_iter((128..=220).step_by(4).map(chance));
+    let first_under = |most| *chances.iter().find(|(_, chance)| *chance < most).unwrap();
+    let (safe, (steep, chance)) = (first_under(1e-4).0, first_under(0.3));
+    let doomed = chances.iter().rfind(|(_, chance)| *chance > 0.999).unwrap().0;
+    assert!(safe - doomed <= 32, "the cliff is from {doomed} to {safe}");
+    assert!(case(doomed).failures(needs_later_wave) >= 0.7, "at {doomed}");
+
+    let seen = |shreds| case(shreds).failures_in_runs_of(40, BLOCKS, needs_later_wave);
+    let (at_safe, at_steep) = (seen(safe), seen(steep));
+    assert!(at_safe <= 1.0 / BLOCKS as f64, "{at_safe} at {safe}");
+    let deviation = (chance * (1.0 - chance) / BLOCKS as f64).sqrt();
+    assert!((at_steep - chance).abs() <= 3.0 * deviation, "{at_steep} for {chance} at {steep}");
 }
 
 // Bug 400.
