@@ -337,6 +337,6 @@ Nobody has read the change to the script of 819, which now lies in receipts and 
 
 `a_peer_that_garbles_its_answers…` failed on two of five random streams, because its garbler was never asked and so no set was checked again. The garbler is now the first peer that answers. Its bounds are unchanged. Nobody else has read that.
 
-Three tests of the planner against the simulator were **marked as failing, and not fixed** ([bugs 2702 and 2703](bugs/2702-heavy-loss-is-taken-for-overload.md)). The withholding half of one stays unmarked, with a new case at 30% loss.
+Three tests of the planner against the simulator were **marked as failing, and not fixed** ([bugs 2702 and 2703](bugs/2702-heavy-loss-was-taken-for-overload.md)). The withholding half of one stays unmarked, with a new case at 30% loss.
 The test of 300 random scenarios now **expects eight to fail** ([bugs 2704 and 2705](bugs/2704-the-search-finds-late-blocks-under-the-law.md)). Seven are overloads, which it did not draw before. Nobody else has read these marks.
 The search over failovers was **split, and its bound of 3 s is now marked as failing** ([bug 2706](bugs/2706-a-takeover-is-late-now-and-then.md)).

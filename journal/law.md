@@ -209,9 +209,11 @@ All 24 runs at 0.9 and 1.2 times the capacity are on time, and none at 0.9 has a
 So refusing nothing near the limit has cost five runs. The debt that a lane may run is a part of that: a slightly earlier build without it met the aim in four of six of those cases, where the merged one meets it in none.
 The next thing to try is a debt that is allowed only while the node's own periods are not full.
 
+Later corrections have their own pages: [heavy loss](bugs/2702-heavy-loss-was-taken-for-overload.md), [the advice](bugs/717-the-capacity-is-noisy.md#under-the-law) and [short queues](bugs/2900-a-short-queue-was-taken-for-a-lossy-path.md).
+
 ## What is left
 
-1. Bugs 717, 2400 and 740 are not closed, nor are 351, 380, 401, 490, 590, 652, 741 and 742. Bugs 2642 and 2501 are new.
+1. Bugs 2400 and 740 are not closed, nor are 351, 380, 401, 490, 590, 652, 741 and 742. Bugs 2642 and 2501 are new.
 2. The probe of a long block trades late blocks for quick mending. [A node's own pace](uplink.md) could show a mend without it.
 3. A flow's delay is that of its promptest datagram, so one slow shard among several shows only once its socket overflows. Keep the least delay for each class, and take the worst.
 4. The capacities were not searched again. The harmless cases, `real-lanes.toml` and processors on real processes have not run since these changes.

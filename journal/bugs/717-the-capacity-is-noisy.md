@@ -28,4 +28,34 @@ Nothing in a run depends on it, so the options were computed from one record of 
 **It is open again.** The filter had been chosen on its test's seeds. At `9739ceb6` seed 2, which the test does not run, was 33% out. On wire format 7 each seed has another story, and about one in eight is out.
 The test is marked, with its bound and seeds unchanged. [The law](../law.md) replaces this figure.
 
-**It is still open under the law.** Clients are told the mean of the figure over 3 s. Seed 6 has 1.48 MB/s for 2.5, and four seeds ranged from 1.71 to 3.35. Each long block's probe overshoots, and the cut that follows can halve the median grant.
+## Under the law
+
+Clients were told the mean of the figure over 3 s, and seed 6 had 1.48 MB/s for 2.5. The guess was that a long block's probe overshoots, and that the cut after it halves the median grant. **That was wrong:** the median dips by a third, and the mean smooths that.
+
+**Causes,** from traces of every node:
+
+1. The figure is the lesser of the median grant and the leader's own. On equal links of 49 Mbit/s the own grants of 30 nodes lie between 23 and 70, since a node with little duty measures little, and each is then cut by a quarter.
+2. The mean began at the first figure, which rests on a few members' first cuts, and gave it the weight of 3 s.
+3. Between long blocks, grants now and then take the lull for mended links, and double for half a second. The mean was dragged along at once.
+
+**Fix** (`leader/advice.rs`). While the median member has a grant, the own one counts without its dip. The mean holds nothing from before its first figure. A great rise must last for 1 s.
+The options were computed from the traces of six seeds, for every node in every period from 5.2 s on:
+
+| told, for 2.5 MB/s | over 30% out, of 12,090 | range |
+| --- | --- | --- |
+| as before | 183 | 1.50 to 3.36 |
+| the own grant without its dip | 32 | 1.83 to 3.45 |
+| and a mean with no first guess | 11 | 1.82 to 3.38 |
+| **and a rise that must last** | **0** | 1.82 to 3.23 |
+
+With these three alone the test still failed: seed 27 had 3.58, since a false mend lasted for 1.5 s. It passes together with the changes for bug 2704, one of which makes such mends rarer.
+
+| simulated, with both | figures at a block's beginning | every node in every period, of 169,200 |
+| --- | --- | --- |
+| the test's seeds, 5 to 34 | 1.75 to 3.01, so **one is at the very bound** | about 140 out, and 1.39 at the lowest |
+| fresh seeds, 7001 to 7030 | 1.97 to 3.21 | 78 too low, all before 7.5 s, and 7 too high: 1.53 to 3.28 |
+
+**Not kept,** all computed from the traces of 30 seeds. Holding each figure to 1.1 times the most that has arrived removes the high ones, and adds low ones. A shorter mean in the first seconds removes a third of the low ones.
+Counting the own grant a quarter higher removes most, but would overstate a link that really is slower than the others.
+
+**What is left** is stated as a limit. In the first seconds a node may lose datagrams only because its senders' links are full, and so grant half of what it could take. Its own blocks then do leave that slowly, and its client is told so.

@@ -1,7 +1,7 @@
 //! The rate of blocks that a lane's client is told (O2).
 //!
 //! Grants probe beyond the limit and back off every few seconds, but a client sizes its blocks for longer. So while the
-//! median member has a grant, the figure is a mean. A block of that size is always taken.
+//! median member has a grant, the figure is a mean.
 
 use std::time::Duration;
 
