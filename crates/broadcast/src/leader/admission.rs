@@ -227,6 +227,18 @@ impl Admission {
             || shared.sending.iter().filter(|it| it.0 != lane).count() as f64 >= at_once
             || shared.sending.iter().filter(|it| it.0 == lane).count() > may_wait;
         let has_room = || !is_busy && shared.shares.has_room(env, self.slot, bytes);
+        // A block that has nearly waited in vain will soon be reported missing. If the links have mended, it goes at once and
+        // is their probe, unless slots are so short that many would be.
+        if let Stage::PassedOver(since, _) = self.stage
+            && env.now >= since + slot_len * (SLOTS_TO_WAIT - 1)
+            && slot_len > 2 * NOTICED_WITHIN
+            && out.law.has_mended()
+            && self.will_soon_fit()
+            && !is_too_long
+        {
+            (self.probe, self.review_at) = (Probe::Since(env.now), env.now);
+            return false;
+        }
         let may_begin = match self.stage {
             Stage::PassedOver(_, fitted) if bytes > fitted && !self.has_mended(out, fitted) => {
                 bytes <= self.fitting && (has_room() || out.law.has_mended())
@@ -264,7 +276,11 @@ impl Admission {
     fn has_mended(&self, out: &Outputs, fitted: usize) -> bool {
         (out.law.has_mended() || out.law.grant().is_none())
             && self.fitting as f64 >= WAVERING * fitted as f64
-            && WAVERING * self.fitting as f64 >= self.outlook.likely_bytes as f64
+            && self.will_soon_fit()
+    }
+
+    fn will_soon_fit(&self) -> bool {
+        WAVERING * self.fitting as f64 >= self.outlook.likely_bytes as f64
     }
 
     /// Whether the block is sent only if the grant rises in time.
