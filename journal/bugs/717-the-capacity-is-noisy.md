@@ -55,6 +55,8 @@ With these three alone the test still failed: seed 27 had 3.58, since a false me
 | the test's seeds, 5 to 34 | 1.75 to 3.01, so **one is at the very bound** | about 140 out, and 1.39 at the lowest |
 | fresh seeds, 7001 to 7030 | 1.97 to 3.21 | 78 too low, all before 7.5 s, and 7 too high: 1.53 to 3.28 |
 
+With eight lanes a fall is told at once, so the figure lies lower. On three seeds that delivered 2.0 to 2.2 MB/s, it was 1.44 to 2.48 from about 5 s on, and 1.6 or more in 99 cases of 100.
+
 **Not kept,** all computed from the traces of 30 seeds. Holding each figure to 1.1 times the most that has arrived removes the high ones, and adds low ones. A shorter mean in the first seconds removes a third of the low ones.
 Counting the own grant a quarter higher removes most, but would overstate a link that really is slower than the others.
 
