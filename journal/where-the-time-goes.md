@@ -1,5 +1,7 @@
 # Where the time goes
 
+[Later runs](full-size.md) found loads that hold, and have the newer table.
+
 ## The questions
 
 1. **Among 2,000 real validators, what is a block waiting for, and how far is that from the least possible wait?** One machine carries 1,000 nodes with 250 kB, and has no real network between them.
