@@ -58,7 +58,7 @@ I did not offer 8 MB, 3 MB/s or 80 MB/s again, since [they had collapsed](where-
 2. **The law follows the median node, and so acts too late here.** With 2 MB, leaders were told 55 MB/s in the median while 43% of the pairs were late. Slow machines keep their duty as heads and relays, and what they hold back is then pushed and repaired everywhere.
    The law would need to count blocks that are late, and not only queues. That is a redesign, and was not begun.
 3. **A stressed leader gives up its zones.** At 1 MB, a quarter of the blocks went out in one zone, and had a p99 of 408 ms or more, where most others had 240 to 380. At 2 MB every block did from slot 13 on.
-4. **The kernel and the tunnels take twice the time that the programs do.** Jumbo datagrams had a mean of 2,000 to 2,900 bytes at 2 MB, since a node's statuses, probes and pushes are short. Lanes of 3 kB blocks cannot fill any.
+4. **The kernel and the tunnels take twice the time that the programs do.** Jumbo datagrams had a mean of 2,300 and 3,400 bytes at the two nodes that I looked at with 2 MB, since a node's statuses, probes and pushes are short. Lanes of 3 kB blocks cannot fill any.
 
 ## 500 validators on 125 machines
 
