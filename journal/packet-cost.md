@@ -92,10 +92,21 @@ So the tail stays, except on full links. Dropping it would have flattered this b
 - I expected the waits for memory to go once they overlapped. The prefetch of rows then took 2% by itself, since a core can have only so many misses under way.
 - Rarer signature checks would save under 3%, and SipHash in vectors about 1.5% by a count of instructions. Neither was built.
 
+## The limits, with bugs 2580 and 2860 fixed
+
+These are three rounds of a minute at `38e01a01`, on 32 quiet Zen 3 cores with sockets of 32 MB. The two fixes changed no cost. They only let trials run on.
+
+| cores | held, MB/s | with 2580 alone, earlier | CPU ms for 8 MB | cores in use | how the next rate failed |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 100, 100, 100 | | 56, 58, 55 | 0.7 | 125 overflowed the socket after 5, 11 and 22 s |
+| 4 | 444, 444, 444 | 400; 444 was not tried | 58, 62, 56 | 3.3 | 500 left shreds unrelayed after 60, 2 and 54 s, at 3.6 cores |
+| 8 | 727, 615, 727 | 600 in two of three; 700 failed after 8 s without either | 70, 68, 70 | 6.4 | 800 lost nothing twice, but its p99 to `Complete` was 134 and 123 ms. Once 66 blocks were late. |
+
+By itself, the fix of 2860 took the memory at about 600 MB/s from 1,600 MB to 789, and no trial has failed near 8 s since. At 800 MB/s relaying keeps up, with a p99 of 38 ms, so the store or its disk is the likely limit. That was not traced.
+
 ## What is next
 
-1. Merge the fix of 2580, with a test.
-2. Trace the memory. At 320 MB/s it was 430 MB with all of this page, and 890 once the control law and some other changes had come. The later trials were longer, but one of 9 s showed the same rise.
-3. Trace the stall after 7.7 s.
-4. One core fails at 125 MB/s, where a stream is not yet *fast* and sends carry 6 packets. A lower threshold would cost up to 10 ms, by estimate.
-5. Eight shards take 55 to 60 ms for what four do in 47, at the rates that each can carry.
+1. One core fails at 125 MB/s, where a stream is not yet *fast* and sends carry 6 packets. A lower threshold would cost up to 10 ms, by estimate.
+2. Eight shards take 57 ms for what four do in 46, at the rates that each can carry.
+3. The sets that are kept for partners are still most of the memory. Dropping their parity would halve that, but a push would then have to code the set again.
+4. Merge the fix of [bug 2861](bugs/2861-a-head-held-back-half-a-band.md), which is two thirds of the median node's p99 at 20 MB/s.
