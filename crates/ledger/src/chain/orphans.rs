@@ -18,7 +18,7 @@ const PATIENCE: Duration = ms(5000);
 
 #[derive(Default)]
 pub struct Orphans {
-    /// What they may take; `None` while the store can make room.
+    /// What they may take; `None` while the store can make room. With 0, not even a named root vouches for one.
     pub most_bytes: Option<u64>,
     /// The slots of the blocks that the latest round has wanted whole. The steps of a round bound it.
     pub wanted: BTreeSet<Slot>,
@@ -50,9 +50,14 @@ impl Orphans {
         self.most_bytes.is_some_and(|most| bytes() >= most)
     }
 
+    /// The slot of a named root, unless there is no room even for the blocks that it will connect.
+    pub fn anchoring(&self, named: Option<Slot>) -> Option<Slot> {
+        named.filter(|_| self.most_bytes != Some(0))
+    }
+
     /// Whether a set is kept from the store. Its lane is catching up to a root in the slot `named`.
     pub fn bars(&self, env: &Env, forks: &Forks, named: Option<Slot>, header: &Header) -> bool {
-        let lane = &forks[header.slot];
+        let (lane, named) = (&forks[header.slot], self.anchoring(named));
         // Only the first set names the parent, and no block is made without that set.
         let may_connect = || match header.parent_slot {
             _ if header.number == 0 => is_anchor(lane, named, header.parent()),

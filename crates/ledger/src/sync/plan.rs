@@ -135,15 +135,18 @@ impl Planner<'_> {
             let walk = self.add_chain(wants, steps, block, trust, reason);
             if are_full && !trust.is_named() && !is_proposed(block) {
                 orphans.note_walk(now, walk);
-                barred.extend((first..wants.len()).filter(|&at| !self.has_anchor(wants[at])));
+                barred.extend(
+                    (first..wants.len()).filter(|&at| !self.has_anchor(orphans, wants[at])),
+                );
             }
         }
         wants.iter_mut().for_each(|it| it.is_overdue |= orphans.declined.contains(&it.block.slot));
         barred
     }
 
-    fn has_anchor(&self, Want { block, trust, .. }: Want) -> bool {
-        let (lane, named) = (&self.forks[block.slot], self.bulk_rule.named[block.slot]);
+    fn has_anchor(&self, orphans: &Orphans, Want { block, trust, .. }: Want) -> bool {
+        let (lane, named) =
+            (&self.forks[block.slot], orphans.anchoring(self.bulk_rule.named[block.slot]));
         let outline = self.fetcher.outline(self.env, self.assembly, block, trust);
         outline.is_some_and(|it| is_anchor(lane, named, it.parent))
     }

@@ -118,24 +118,26 @@ struct Gauge {
     archiver: Archiver,
     largest_block: LargestBlock,
     stats: Arc<Mutex<HistoryStats>>,
-    /// When the archiver's latest step ended, unless the packet thread has been told of an outage.
-    worked_at: Mutex<Option<Instant>>,
+    /// When the archiver's latest step ended, unless there is an outage; and the room for orphans that the packet thread
+    /// has been told.
+    worked_at: Mutex<(Option<Instant>, Option<u64>)>,
 }
 
 impl Gauge {
-    /// Changes [`Self::worked_at`], and tells the packet thread if an outage has thereby begun or ended.
+    /// Changes [`Self::worked_at`], and tells the packet thread if the room for orphans has changed.
     fn note_work(
         &self,
         reporter: &Reporter,
         change: impl FnOnce(Option<Instant>) -> Option<Instant>,
     ) {
-        let mut worked_at = self.worked_at.lock().expect("no report panics");
-        let was_down = worked_at.is_none();
+        let (worked_at, told) = &mut *self.worked_at.lock().expect("no report panics");
         *worked_at = change(*worked_at);
-        if worked_at.is_none() != was_down {
-            let limit = update(&self.stats, |_| ()).limit_bytes.filter(|_| !was_down);
-            let least = LEAST_ORPHANS * self.largest_block.0.load(Relaxed);
-            let room = limit.map(|it| least.max(it / ORPHAN_SHARE));
+        let limit = update(&self.stats, |_| ()).limit_bytes.filter(|_| worked_at.is_none());
+        let least = LEAST_ORPHANS * self.largest_block.0.load(Relaxed);
+        // Each held block keeps a witness in the checkpoint, which no move frees.
+        let is_crowded = worked_at.is_some() && self.archiver.have_witnesses_their_share();
+        let room = if is_crowded { Some(0) } else { limit.map(|it| least.max(it / ORPHAN_SHARE)) };
+        if std::mem::replace(told, room) != room {
             reporter.report(DiskResult::RoomForOrphans(room));
         }
     }
@@ -179,7 +181,7 @@ impl Mover {
         let archiver = store.archive_to(history.archive, history.local_limit_bytes);
         let limit_bytes = Some(history.local_limit_bytes);
         let stats = Arc::new(Mutex::new(HistoryStats { limit_bytes, ..HistoryStats::default() }));
-        let worked_at = Mutex::new(Some(Instant::now()));
+        let worked_at = Mutex::new((Some(Instant::now()), None));
         let gauge = Arc::new(Gauge { archiver, largest_block, stats, worked_at });
         let (pause, until_check, failing) = Default::default();
         let rechecker = Rechecker::new(store.reader().with_archive());

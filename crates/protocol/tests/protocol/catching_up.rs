@@ -182,3 +182,32 @@ fn filling_in_fetches_only_a_window_ahead_of_a_stalled_disk() {
     net.unstall(LAGGARD);
     time_until_rooted(&mut net, &chain);
 }
+
+// Bug 2640.
+#[test]
+fn a_node_with_no_room_for_orphans_takes_new_blocks_only_once_it_has_caught_up() {
+    for (room, is_taken) in [(1, true), (0, false)] {
+        let (mut net, mut chain) = missed(file([1; 4]), 3, 1000);
+        net.meddler = Box::new(|from, _, body| {
+            let is_request = matches!(message(&body), Some(Message::Request(..)));
+            (from != LAGGARD || !is_request).then_some(body)
+        });
+        let mut grow = |net: &mut Net| {
+            let slot = net.cluster.clock().next_after(net.now).0;
+            let slot = (slot..).find(|&it| net.cluster.leader(Slot(it)).get() != LAGGARD).unwrap();
+            chain.push(net.publish(slot, chain.last().copied(), b"new"));
+            net.run(1000);
+            (chain[2], chain[chain.len() - 1])
+        };
+        let (root, orphan) = grow(&mut net);
+        assert!(net.nodes[LAGGARD].completed(orphan).is_some());
+        net.set_root(LAGGARD, root);
+        net.with(LAGGARD, |it, now| it.limit_orphans(now, Some(room)));
+        let (_, child) = grow(&mut net);
+        assert_eq!(net.nodes[LAGGARD].completed(child).is_some(), is_taken);
+
+        net.meddler = Box::new(|_, _, body| Some(body));
+        net.run(5000);
+        assert_eq!(net.nodes[LAGGARD].protocol.tip(), Some(child));
+    }
+}

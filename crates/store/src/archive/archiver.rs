@@ -95,6 +95,12 @@ impl Archiver {
         self.limit.lock().note_disk_space(total_bytes, space);
     }
 
+    /// Whether the witnesses that wait for a root have taken their share of a disk that has been full.
+    pub fn have_witnesses_their_share(&self) -> bool {
+        let waiting = self.reader.shared.state.lock().index.bytes() as u64;
+        !self.limit.lock().admits_witness(waiting)
+    }
+
     /// What has been done with the archive.
     pub fn counts(&self) -> ArchiveCounts {
         *self.link.counts.lock()
