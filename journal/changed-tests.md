@@ -340,3 +340,25 @@ Nobody has read the change to the script of 819, which now lies in receipts and 
 Three tests of the planner against the simulator were **marked as failing, and not fixed** ([bugs 2702 and 2703](bugs/2702-heavy-loss-was-taken-for-overload.md)). The withholding half of one stays unmarked, with a new case at 30% loss.
 The test of 300 random scenarios now **expects eight to fail** ([bugs 2704 and 2705](bugs/2704-the-search-finds-late-blocks-under-the-law.md)). Seven are overloads, which it did not draw before. Nobody else has read these marks.
 The search over failovers was **split, and its bound of 3 s is now marked as failing** ([bug 2706](bugs/2706-a-takeover-is-late-now-and-then.md)).
+
+## After `72adb8e6`
+
+A model that wrote none of these read them from their diffs. All that the last section marks, eases or leaves unread is settled here.
+
+| change | verdict |
+| --- | --- |
+| The script of 819 | As strict. The root that the restarted node is given has no part in the verdict. One reservation: the script does not check that its false receipts are taken, so it would pass if they were malformed. |
+| `a_peer_that_garbles_its_answers…` | As strict. The garbler is always one that is asked, and the test still fails unless a set is checked again. |
+| The marks of 717 and 2702 to 2705, and the list of eight failing scenarios | Gone, with the bounds and seeds that they had. |
+| The law's two cases of a slow reader (2701) | They have their old bounds of 2 to 5 Mbit/s again. |
+| `it_finds_the_fixed_rate_at_which_later_waves_are_needed` | Replaced, and as strict. It allows one miss in 200 blocks where it allowed none in 8, and so fails more often for any true chance over 1 in 2,000. It also gains a two-sided check. |
+| The fuzz target `store` | A new excuse, and sound: it returns on `NoSegments` only if the image has no segment. |
+| Two unit tests of the envelope's counts | The same values, and one more assertion. |
+
+The reader's own changes:
+
+| change | verdict |
+| --- | --- |
+| The search over failovers (2706), and the script of 722 (2640) | Both bugs are fixed, and both tests are again exactly what they were before they were eased. |
+| The script of 2380 | It now fails at over 20 repeats for each block. The bug first gave 1,700. A second model read it, and found that it only adds a bound. |
+| The explorer's [excuse for a forgotten fork](the-explorers-excuses.md) | That model found it sound: a node that began at genesis gets no excuse, and the test has all three edges. |
