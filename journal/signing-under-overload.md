@@ -43,7 +43,7 @@ The rest were measured on top of others, on the scenarios that they concern.
 | advice of several lanes that falls at once | 3 and 1 of 6 |
 | going slowly beside a predecessor | not clear by itself: 7 and 8 of 30, and 6 and 4 of 18 with other changes |
 
-**The constants were chosen with the tests' seeds in view,** since those had to pass. [Fresh seeds](law.md#the-grid-at-the-end) are the fair measure.
+**The constants were chosen with the tests' seeds in view,** since those had to pass. [Fresh seeds](law.md#the-grid-as-merged) are the fair measure.
 
 ## What failed
 
