@@ -13,7 +13,7 @@ from nacl import bindings
 import harness.node
 from checker.record import slot_of
 from harness import KESTREL, wait_for
-from harness.cluster import each
+from harness.cluster import Cluster, each
 from harness.node import Node
 from spec import wire
 
@@ -39,6 +39,9 @@ def grow(cluster, nodes):
 @pytest.mark.parametrize("stop", [signal.SIGTERM, signal.SIGKILL])
 def test_blocks_ids_and_proofs_outlast_the_change_of_wire_format(make_cluster, monkeypatch, stop):
     monkeypatch.setattr(harness.node, "KESTREL", BEFORE)
+    # That release does not know the harness's settings, so the nodes get them with the new program.
+    settings = Cluster.SETTINGS
+    monkeypatch.setattr(Cluster, "SETTINGS", "")
     cluster = make_cluster([1000] * 5, rogue=True, leaders=range(5))
     # The dishonest validator reads only the present format, so it stays down.
     nodes, cheat, cluster.rogue = list(cluster.nodes), cluster.rogue, None
@@ -65,6 +68,7 @@ def test_blocks_ids_and_proofs_outlast_the_change_of_wire_format(make_cluster, m
     each(nodes, lambda node: node.kill(stop))
 
     monkeypatch.setattr(harness.node, "KESTREL", KESTREL)
+    each(cluster.nodes, lambda node: node.configure(before=settings))
     each(nodes, Node.start)
     assert [node.proofs() for node in nodes] == proofs
     laggard.start()
