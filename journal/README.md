@@ -169,6 +169,7 @@ A *tester* or a *second reader* in these pages is a language model that did not 
 | [full-size](full-size.md) | What do 2,000 real validators carry, and should a leader wait to fill jumbo datagrams? |
 | [many-machines](many-machines.md) | Do 250 machines carry full blocks, and 2,000 real validators sixteen lanes? |
 | [trials](trials.md) | What did the last check of the promises, the fuzzers and the breakages find? |
+| [last-check](last-check.md) | Which promises of 0.3.0 hold under overlapping faults, on fresh seeds and in the fuzzer? |
 | [last-verdicts](last-verdicts.md) | Which promises hold after the last fixes, and on what evidence? |
 | [history-test-and-the-least-limit](history-test-and-the-least-limit.md) | Why did a node stay over its limit in the history test? |
 | [races-in-the-audit](races-in-the-audit.md) | Which trials assumed an order that nothing promises? |
