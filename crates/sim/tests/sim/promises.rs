@@ -1,5 +1,6 @@
 //! The real protocol under the simulator and the checker.
 
+use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 
 use kestrel_check::check;
@@ -7,7 +8,7 @@ use kestrel_check::report::Report;
 use kestrel_scenario::record::{Record, RecordEvent};
 use kestrel_scenario::scenario::Scenario;
 use kestrel_sim::Options;
-use kestrel_sim::explore::{draw, explore};
+use kestrel_sim::explore::{draw, draw_with_lanes, explore};
 
 fn simulate(text: &str, threads: usize) -> Record {
     let options = Options { threads: NonZeroUsize::new(threads), events: None };
@@ -205,6 +206,33 @@ fn the_promises_hold_in_three_hundred_random_scenarios() {
 fn the_bytes_that_are_signed_in_a_random_overload_are_on_time() {
     let failures = explore(99..100, NonZeroUsize::MIN, |_| {});
     assert_eq!(failures.first().map(|it| it.findings[0].to_string()), None);
+}
+
+// Bug 2704.
+#[test]
+#[should_panic(expected = "of the bytes signed under overload")]
+fn the_bytes_that_are_signed_in_one_of_the_hardest_random_overloads_are_on_time() {
+    let failures = explore(7100289..7100290, NonZeroUsize::MIN, |_| {});
+    assert_eq!(failures.first().map(|it| it.findings[0].to_string()), None);
+}
+
+// Bug 2705.
+#[test]
+#[should_panic(expected = "to leave unlimited links")]
+fn no_block_is_slowed_while_most_members_are_down() {
+    let scenario = draw_with_lanes(228).unwrap().set("settle_s=3").unwrap();
+    let record = simulate(&scenario.to_toml().unwrap(), 1);
+    let mut published_at = BTreeMap::new();
+    for entry in record.parts[0].entries.iter().filter(|it| it.node == 0) {
+        match entry.event {
+            RecordEvent::Publish { slot, .. } => _ = published_at.insert(slot, entry.at),
+            RecordEvent::Sent { slot } => {
+                let took = entry.at - published_at[&slot];
+                assert!(took < 200_000, "a block took {took} µs to leave unlimited links");
+            }
+            _ => {}
+        }
+    }
 }
 
 // Bug 2705.
