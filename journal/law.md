@@ -207,16 +207,60 @@ Seed 31, against the old code's capacities. The earlier columns are of other see
 
 All 24 runs at 0.9 and 1.2 times the capacity are on time, and none at 0.9 has a refusal. Nine of the twelve that miss are at twice the capacity, and the worst is `long-queue/1/2` with 48.6%.
 So refusing nothing near the limit has cost five runs. The debt that a lane may run is a part of that: a slightly earlier build without it met the aim in four of six of those cases, where the merged one meets it in none.
-The next thing to try is a debt that is allowed only while the node's own periods are not full.
+A debt that is allowed only while the node's own periods are not full [was tried next](signing-under-overload.md#what-failed).
 
 Later corrections have their own pages: [heavy loss](bugs/2702-heavy-loss-was-taken-for-overload.md), [the advice](bugs/717-the-capacity-is-noisy.md#under-the-law) and [short queues](bugs/2900-a-short-queue-was-taken-for-a-lossy-path.md).
+
+## The grid at the end
+
+Seed 41, after [the changes to what a leader signs](signing-under-overload.md), against the old code's capacities. Each cell has the signed bytes on time from 3 s into the first overload, the same from the start of the second,
+the bytes on time against the capacity or a lower load, and the p99 from the last byte in ms.
+
+| limit | lanes | 0.9 | 1.2 | 2 | 4 |
+| --- | --- | --- | --- | --- | --- |
+| short-queue | 1 | 100%, 100%; 100%; 300 | 100%, 100%; 120%; 415 | 94.2%, 100%; 132%; 1712 | 100%, 100%; 136%; 972 |
+| short-queue | 16 | 100%, 100%; 100%; 206 | 100%, 100%; 120%; 275 | 100%, 94.9%; 145.5%; 552 | 100%, 100%; 150%; 505 |
+| long-queue | 1 | 100%, 100%; 100%; 262 | 100%, 100%; 120%; 906 | 100%, 100%; 132%; 919 | 100%, 100%; 136%; 594 |
+| long-queue | 16 | 100%, 100%; 100%; 200 | 100%, 100%; 120%; 738 | 99.9%, 98.6%; 141.9%; 1469 | 95.1%, 99.4%; 97%; 2460 |
+| clean-link | 1 | 100%, 100%; 100%; 216 | 100%, 100%; 120%; 375 | 100%, 93.9%; 164%; 824 | 100%, 100%; 144%; 664 |
+| clean-link | 16 | 100%, 100%; 100%; 247 | 100%, 100%; 120%; 413 | 99.5%, 92.3%; 142.8%; 1654 | 99.7%, 99.9%; 117.6%; 913 |
+| packets | 1 | 100%, 100%; 100%; 197 | 100%, 100%; 120%; 216 | 100%, 100%; 176%; 869 | 100%, 100%; 152%; 964 |
+| packets | 16 | 100%, 100%; 100%; 213 | 100%, 100%; 120%; 255 | 100%, 99%; 155%; 535 | 100%, 99.8%; 157%; 494 |
+| policer | 1 | 100%, 100%; 100%; 281 | 100%, 100%; 120%; 471 | 100%, 100%; 200%; 373 | 100%, 100%; 272%; 958 |
+| policer | 16 | 100%, 100%; 99.9%; 232 | 100%, 100%; 120%; 173 | 100%, 100%; 200%; 202 | 100%, 90.8%; 298%; 481 |
+| processors | 1 | 100%, 100%; 100%; 203 | 100%, 100%; 110.4%; 607 | 100%, 100%; 104%; 757 | 100%, 85.2%; 64%; 990 |
+| processors | 16 | 100%, 100%; 100%; 210 | 100%, 100%; 120%; 287 | 99.4%, 97%; 142.6%; 790 | 98.9%, 99.2%; 154.3%; 1131 |
+
+| aim, in runs of 48 | as merged, seed 31 | now, seed 41 |
+| --- | --- | --- |
+| 99% of signed bytes on time | 36, and as few as 48.6% | 38, and as few as 85.2% |
+| 90% of the capacity | 47 | 47 |
+| on time within 2 s afterwards | 48 | 48 |
+| control within 1.2 times the calm's | 39 | 43, and up to 1.33 |
+| a vote within 50 ms of its path | 11 | 10, and up to 554 ms |
+
+The first 3 s at four times the capacity have 10 to 71% on time. Nothing is refused at 0.9. Seven of the ten runs that are late miss only in the second overload.
+A lane is pressed for 4 s and the calm between lasts 5, so it may be that the lanes begin again with all their credit. That was not traced, and a longer memory was not tried.
+
+**Do no harm.** Of the 43 harmless runs 29 meet every aim, and none has a block refused.
+
+- Late: `routes-150/16` (98.9%), `third-complains/16` (98.8%) and `third-lies/16` (97.9%). On three seeds the first has 98.8 to 98.9%, which is **worse** than the 98.9 to 99.6 of `72adb8e6`. The second has 98.8 to 99.6, against 99.2 to 99.4.
+- Held for over 200 ms: the first two of those (223 and 448 ms, as at `72adb8e6`), `hot-lane` (238) and `greedy-leaders` (368). One block of `full-block/16` is cut.
+- p99 against no fault: `slow-minority` (1.81 and 1.27), `starved-node/1` (3.04, and 2.61 later), `returning-node` (1.49 and 1.27) and `hung-disk/1` (1.90). Beside a hot lane it is 404 ms, and 356 later.
+
+| scenario | aim | result |
+| --- | --- | --- |
+| `policed.toml`, seeds 704 and 94263 | 99% after 3 s | 96.6 and 94.9%, of only 1.8 and 1.6 MB/s. Its queue of 2 ms drops the relays' bursts at any rate. Over the whole second run, 1.4 MB/s is on time, which is **less** than the 2.4 of `72adb8e6` |
+| `allowance.toml`, seed 705 | a p99 of 300 ms | 507 ms, with every block on time. Leaders still send in bursts at the declared rate until they have a grant, which only [a pace](uplink.md) would change |
+
+The marked tests of bugs 351, 380, 401, 490, 590, 652, 740, 741, 2400 and 2403 all still fail. The script of 742 had 2, 2 and 4 of 40 blocks late on real processes.
 
 ## What is left
 
 1. Bugs 2400 and 740 are not closed, nor are 351, 380, 401, 490, 590, 652, 741 and 742. Bugs 2642 and 2501 are new.
 2. The probe of a long block trades late blocks for quick mending. [A node's own pace](uplink.md) could show a mend without it.
 3. A flow's delay is that of its promptest datagram, so one slow shard among several shows only once its socket overflows. Keep the least delay for each class, and take the worst.
-4. The capacities were not searched again. The harmless cases, `real-lanes.toml` and processors on real processes have not run since these changes.
+4. The capacities were not searched again.
 5. A mend is seen up to 2 s late if blocks take under a second, since their probe ends before it doubles. A block that is passed over just then has to arrive within 2.6 s of its slot's start, or it is reported missing.
    So in its last slot of waiting it goes as soon as a mend is seen, and at a probe's pace. That was **made for one seed** of `no_block_is_refused_once_the_links_have_mended`, and cleared its deadline by about 0.1 s.
    Waiting a slot longer, beginning at the last moment, and beginning early at the ordinary pace all failed that seed. The cause is the slow probe, which could begin at once when no other block is leaving.

@@ -37,7 +37,7 @@ The rest were measured on top of others, on the scenarios that they concern.
 | --- | --- |
 | a bound on the leader's own backlog, with the rule for waiting blocks | 9 and 7 of 30 |
 | waves that cover 2.9% | 9 and 4 of 30 |
-| patience with members | 4 and 3 of 12, and the mean from 93.3 to 96.8%. False verdicts of down fell from 115 to 10 in one run |
+| patience with members | 4 and 3 of 12, and the mean from 93.3 to 96.8%. False verdicts of down fell from 107 to 10 in one run |
 | one set signed while waiting, both rules for a mend, and a first advice that forgets | 6 and 2 of 20. They were not measured apart |
 | 0.8 of the median behind policers | 4 and 0 of 12 |
 | advice of several lanes that falls at once | 3 and 1 of 6 |

@@ -1,8 +1,25 @@
-# Bugs 2704 and 2705: the random search finds late blocks under the law (open)
+# Bugs 2704 and 2705: the random search finds late blocks under the law (both open, and much reduced)
 
-The search over seeds 0 to 299 fails in eight scenarios. Its test now asks for exactly those to fail, and only for timeliness. Each bug has a marked test. No fix was tried.
+The search over seeds 0 to 299 failed in eight scenarios, and its test was made to ask for exactly those to fail. That list is gone, and all 300 pass.
 
-**2704.** Seven are overloads, which the search draws for an eighth of the seeds. From 3 s into them, 67 to 97% of the signed bytes were on time, where the aim is 99. [The grid](../law.md) shows the same.
+## 2704: late bytes in random overloads
 
-**2705.** In `kestrel sim --explore 1 --seed 228`, six nodes of nine are down and links are unlimited. A leader takes 2.6 s to send 800 kB. Another node reports the slot missing at its deadline, which is true, and completes it 345 ms later.
-The scenario passes at `f895d805`. That the law holds the block back is a guess.
+Seven were overloads, with 67 to 97% of the signed bytes on time from 3 s on, where the aim is 99. [Their six causes](../signing-under-overload.md) are mended.
+
+| on 56 fresh seeds, from 7100000 to 7100479 | `72adb8e6` | now |
+| --- | --- | --- |
+| runs under 99% | 12 | 1 |
+| the lowest share | 84.7% | 96.1% |
+| bytes on time, against the calm's | 7.7 | 7.4 |
+
+The one that is left, seed 7100289, has a marked test. It has four lanes, heeding clients, 15% loss and a queue of 1 s, and was not traced. [The grid](../law.md#the-grid-at-the-end) misses the aim more often.
+
+## 2705: a false grant while most members are down
+
+In seed 228 with lanes, six nodes of nine are down, one of the other three lies, and links are unlimited. A leader took 2.6 s to send 800 kB, and another node reported the slot missing.
+
+- **The first cause is mended.** A median counted only the flows heard in its period. In half of them that was the liar alone, whose receipts claimed 90% loss and a growing delay, and the grant fell to 8 Mbit/s.
+  Fewer than three receipts now count only with over a third of the voice, or if there are no other peers. Three keys that lie while most members are down still have the median.
+- **The second is not.** With 30 ms of jitter, three quarters of a burst on an unlimited link are overtaken by 256 others, and dropped. With two peers that is the median on the way in, and the node grants 36 Mbit/s.
+  No promise breaks on this seed, but a block takes up to 2.1 s to leave. `no_block_is_slowed_while_most_members_are_down` is marked for that.
+- **Tried in vain.** No reading from flows with under a third of the traffic left the liar alone whenever the honest peer was silent. With no first grant from so few peers on the way in, a block still took 476 ms.

@@ -1,8 +1,8 @@
 //! Dividing what the network carries among the lanes, and telling when a lane has room for a block (O4).
 //!
 //! Every node sees every signed set, so each keeps the same account without any message. A lane is served at the
-//! *level*, and owes what it has signed beyond that. A block within the level is always taken, and a larger one once its
-//! lane owes next to nothing.
+//! *level*, and owes what it has signed beyond that. A block within the level is taken unless it would pile up at its
+//! leader, and a larger one once its lane owes next to nothing.
 //!
 //! Near the limit a refusal is the harm, so a lane has credit. Beyond it, credit is only a standing queue. So a lane is
 //! *pressed*, and has next to none, once it has run out and passed over a slot, or while the node has a long queue.
