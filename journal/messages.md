@@ -89,3 +89,20 @@ Medians in ms, one call after the other on loopback, in the dev profile. An `ask
 The command's 10 ms are the start of a process. The worst gap is in the small calls, whose 1.5 ms are one nap of the packet thread for 0.4 ms of work.
 Letting turns that read only QUIC come six times as often cost bulk a quarter more CPU, and left the votes' p99 as it was. Doing so only for turns of up to four datagrams costs bulk nothing,
 and takes a small `send` to 0.25 ms through the library and 0.47 through gRPC, and an `ask` to 0.47 and 0.59.
+
+### In a release build
+
+The same program ran twice at `f0cc4c80`, on four cores that were set aside on a busy machine. These are the medians of the worse run, in ms, through the library and through gRPC.
+
+| | 250 bytes | 1 MiB | 16 MiB |
+| --- | --- | --- | --- |
+| `send` | 0.24, 0.53 | 3.2, 4.7 | 44, 54 |
+| `ask` | 0.31, 0.81 | 6.6, 11 | 90, 124 |
+| `send_to_leaders` | 0.30, 0.63 | 3.3, 4.4 | 42, 51 |
+
+| from the call to the reader | 200 bytes | 1,392 bytes | 16 kB |
+| --- | --- | --- | --- |
+| a vote | 0.43, 1.0 | 0.54, 1.2 | 0.69, 1.3 |
+| a vote to a follower | 0.62, 1.3 | 0.81, 1.4 | 0.94, 1.6 |
+
+An epoch with a new slot time took 1.7 and 3.2 ms for 4 members, and 23 and 25 for 2,000. `ForgetBefore` took 1.7 to 2.1 and 2.3 to 12 ms for 1,000 blocks, and 3.8 and 3.2 for 100,000, on cores and a disk that were shared.

@@ -42,3 +42,22 @@ The command gave up after 10 s, and said truly that the cut was not rooted. It n
 
 **761** leaves out the block that may begin in an object of the abandoned archive, and took that for the one in slot `archived_before`. If that slot was skipped, it is a later one.
 In four runs just the first rooted block from that slot on was lost, and the script failed in the two in which the slot was skipped. It now leaves out that block, and passed four runs.
+
+## After the control law
+
+All 277 scripts were run again, and none was skipped: `8f3efd57` and `f09f8360` were built for the 14 that need them. Those of `network` and `field`, of upgrades, and of 583 and 819 ran on a release build with the mended law.
+The others ran on an optimised build of `f0cc4c80`, and `library` built its programs from the checkout. The load on 32 cores was mostly 85 to 100.
+
+In that first run 261 passed, five failed as expected (105, 561, 660, 742 and 1646), and **eleven failed**. The script of 2380 was among those that passed, with no repeat in 26 blocks.
+
+| bug | the first run | a second run |
+| --- | --- | --- |
+| 722 | The node of 5 MB crawled. | The same. That was [bug 2640](bugs/2640-last-witnesses-crowd-a-tiny-disk.md), whose fix showed [2840](bugs/2840-the-index-fills-a-small-disk.md). |
+| 583, 779, 780, 1030 | 17 of 57, 13 of 50, 33 of 100 and 28 of 60 blocks were refused. | None was, nor in a third run at a load of 13 to 54. |
+| 2001 | 97 of 120 slots got their block. | All did, and in a third run too. |
+| 827, 828, 2031 | 1 of 200 blocks, 9 of 1,504 completions and 5 of 39 pairs were late. | None was. |
+| 2020 | The hung disk's node received 2.7 bytes for each of the blocks'. | 1.4 |
+| 2002 | It could not tell, since too few blocks were published. | It passed. |
+
+The last ten all depend on timing, and most first ran beside builds and tests of a higher priority. A node that gets too little processor time is full, and the law then lowers its grant by design.
+That this caused each failure is inferred from the later runs, and was not traced. In the second run of 1030, the least capacity that was told still dipped from 77 to 3 MB/s for some seconds.
