@@ -252,6 +252,12 @@ A lane is pressed for 4 s and the calm between lasts 5, so it may be that the la
 | --- | --- | --- |
 | `policed.toml`, seeds 704 and 94263 | 99% after 3 s | 96.6 and 94.9%, of only 1.8 and 1.6 MB/s. Its queue of 2 ms drops the relays' bursts at any rate. Over the whole second run, 1.4 MB/s is on time, which is **less** than the 2.4 of `72adb8e6` |
 | `allowance.toml`, seed 705 | a p99 of 300 ms | 507 ms, with every block on time. Leaders still send in bursts at the declared rate until they have a grant, which only [a pace](uplink.md) would change |
+| `fifth-down.toml`, seed 706 | on time | every block, with a p99 of 219 ms |
+
+**Real processes,** in a release build without the last changes for several lanes. `real-lanes.toml` was **not run on a calm machine,** so its aim of ten seeds in a row is not shown.
+On 32 cores that were shared with a test suite, at a load of 20 to 47, three runs of three failed, with 70 to 87% of the signed bytes on time.
+On 12 cores, which carry about two fifths of its stream, 74 and 82% were on time over the whole 8 s, where the aim is 99. `72adb8e6` had 70 and 86% on the same seeds, so nothing was gained there.
+Policers on real processes are in [bug 2900](bugs/2900-a-short-queue-was-taken-for-a-lossy-path.md).
 
 The marked tests of bugs 351, 380, 401, 490, 590, 652, 740, 741, 2400 and 2403 all still fail. The script of 742 had 2, 2 and 4 of 40 blocks late on real processes.
 
