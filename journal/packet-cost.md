@@ -104,6 +104,30 @@ These are three rounds of a minute at `38e01a01`, on 32 quiet Zen 3 cores with s
 
 By itself, the fix of 2860 took the memory at about 600 MB/s from 1,600 MB to 789, and no trial has failed near 8 s since. At 800 MB/s relaying keeps up, with a p99 of 38 ms, so the store or its disk is the likely limit. That was not traced.
 
+In 16 lanes of 1 MB, four cores held 320 three times, and failed at 444 after 2, 15 and 35 s. Without GRO, eight cores missed nothing at 320, but the benchmark was late each time, so that does not count. They failed at 444.
+Those two ran side by side, at `1f0bf3c1`.
+
+## Where the rest goes on a quiet machine
+
+Each column is the shares of one profile of 4 s on those Zen 3 cores, sorted by symbol, times that trial's CPU time for 8 MB. The profiler adds up to a sixth. The last row is the aim, or what the aimed rate allows with every core full.
+
+| ms for 8 MB | 1 core, 100 MB/s | 4 cores, 444 | 4 in lanes, 400 | 8 cores, 727 | 8 without GRO, 400 | median, 20 | most stake, 20 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| the kernel, for packets and waking | 18 | 18 | 17 | 21 | 61 | 16 | 224 |
+| coding, hashing and signatures | 16 | 17 | 17 | 19 | 17 | 19 | 20 |
+| taking packets in | 4 | 6 | 5 | 6 | 5 | 5 | 6 |
+| packing and sealing | 3 | 5 | 4 | 7 | 7 | 3 | 51 |
+| copies and the allocator | 5 | 7 | 7 | 9 | 7 | 6 | 23 |
+| the core, and the shards' other work | 6 | 7 | 7 | 7 | 8 | 11 | 37 |
+| storing | 4 | 4 | 5 | 4 | 4 | 6 | 4 |
+| the API, with reading back | 5 | 5 | 6 | 4 | 4 | 1 | 1 |
+| in all | 60 | 69 | 67 | 77 | 113 | 66 | 367 |
+| allowed | 40 | 53 | 53 | 58 | 80 | 35 | 180 |
+
+The first two rows alone take two thirds or more of each allowance, and the node of most stake is over its aim in the kernel alone. No tuning that was in sight gains over 3%, so none was built.
+
+**Catching up is not short of processors.** At 237 MB/s all four nodes together used 2.5 cores, and the busiest of their threads a fifth of one. That fits [the pace](answers-in-shards.md#where-the-rest-goes), or the disk that they share.
+
 ## What is next
 
 1. One core fails at 125 MB/s, where a stream is not yet *fast* and sends carry 6 packets. A lower threshold would cost up to 10 ms, by estimate.
