@@ -109,7 +109,7 @@ Those two ran side by side, at `1f0bf3c1`.
 
 ## Where the rest goes on a quiet machine
 
-Each column is the shares of one profile of 4 s on those Zen 3 cores, sorted by symbol, times that trial's CPU time for 8 MB. The profiler adds up to a sixth. The last row is the aim, or what the aimed rate allows with every core full.
+Each column is the shares of one profile of 4 s on those Zen 3 cores, sorted by symbol, times that trial's CPU time for 8 MB. These short trials under the profiler took up to a fifth more than the long ones. The last row is the aim, or what the aimed rate allows with every core full.
 
 | ms for 8 MB | 1 core, 100 MB/s | 4 cores, 444 | 4 in lanes, 400 | 8 cores, 727 | 8 without GRO, 400 | median, 20 | most stake, 20 |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -124,7 +124,7 @@ Each column is the shares of one profile of 4 s on those Zen 3 cores, sorted by 
 | in all | 60 | 69 | 67 | 77 | 113 | 66 | 367 |
 | allowed | 40 | 53 | 53 | 58 | 80 | 35 | 180 |
 
-The first two rows alone take two thirds or more of each allowance, and the node of most stake is over its aim in the kernel alone. No tuning that was in sight gains over 3%, so none was built.
+The first two rows alone take over three fifths of each allowance, and the node of most stake is over its aim in the kernel alone. No tuning that was in sight gains over 3%, so none was built.
 
 **Catching up is not short of processors.** At 237 MB/s all four nodes together used 2.5 cores, and the busiest of their threads a fifth of one. That fits [the pace](answers-in-shards.md#where-the-rest-goes), or the disk that they share.
 
