@@ -138,5 +138,5 @@ So under either model the p99 is within a fifth while a node has most of a core,
 a simulated sync takes 2 ms, and its real data is in memory. The last two rows have four or five nodes on a core, for which the launcher sets beats of 12 and 7 ms. **I had expected the missing costs to explain them.** They do not: the simulator never
 makes a node wait for a core. The costs matter for where a simulated node's limit lies.
 
-Of the 37 tests in `starved`, `promises` and `overloaded_lanes`, three changed. Two marked tests no longer showed their bugs, which the patch does not fix. Among 300 random scenarios one overload began to fail, and another ceased to.
+Of the 37 tests in `starved`, `promises` and `overloaded_lanes`, three changed, and one was stopped before its end. Two marked tests no longer showed their bugs, which the patch does not fix. Among 300 random scenarios one overload began to fail, and another ceased to.
 The fixes of overload were being judged by those same tests, so the patch was left out.
