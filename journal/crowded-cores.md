@@ -86,7 +86,27 @@ Among 30 processes on eight busy cores, with the control law, a leader took 38 m
 **One city.** The launcher handed each block over 1.5 ms after the time from which its wait is counted, since Tokio rounds timers up. It is now exact, so **that gain is the launcher's and not the node's.**
 Of a median of 6 ms before that, the block took 3.5 ms from the call until it was in memory elsewhere, storing took 1.0, and telling the client 0.4. The slowest tenth are all blocks of 250 kB, whose leader sends for 5.7 ms.
 
+## A thousand processes again
+
+**With 500 kB, `thousand` collapsed in three runs of three at `72adb8e6`, and in one of three at `cc66ecaa`.** The latter's other two had a p99 of 736 and 493 ms, so it was already at the edge of 32 cores.
+Side by side among 110 nodes, where both held, the new packet thread took 6% more, and the whole machine the same. Among 400 on 12 cores both collapsed, with the cores full from the first block on.
+
+Among 200, a profile with call graphs gave the packet threads three quarters of the machine. Of that, the kernel's sending had 21%, taking shreds in 17, timers 10, sleeping 5, the launcher's emulated network 5 or more, and the allocator 7.
+Over a quarter of the bytes go to the dead tenth, under both builds. No function has 4%, so 1 MB is out of reach of small changes.
+
+What is new and grows with the cluster showed in a collapsed run of 1,000 on 12 cores. Its slots were four times as long, which overstates timers.
+
+| share of the packet threads | | outcome |
+| --- | --- | --- |
+| The kernel chooses among a port's sockets, since each node had opened them for eight shards | 2.6% | The launcher gives one shard to a node that has a part of a core. That mends the harness, and not the node. |
+| Each period of the law locks every member's line | 1.6% | It takes only the peers that were heard. |
+| Each period looks every member up twice | 1.5% | `unmerged/no-grant-no-walk.patch` |
+
+The three were timed only together. They gave 57.6 CPU ms a MB against 58.3 among 120, and **nothing for a block of 2 kB** in the benchmark: 655 to 688 µs against 645 to 687, in four pairs.
+A new profile of that block found no cheap gain either. The largest function that is neither the kernel's nor the signature's is the statuses' walk over live places, with 2.3% of the node.
+
+I first meant to let short beats stretch. But the launcher already gives these nodes beats of 24 ms. I also suspected key agreement, which is 7% of the profile, but it is over before the first slot.
+
 ## Not measured
 
-- **`thousand` with 1 MB** collapsed in one run of 25 slots at `f895d805`, and was not run again. Its beat is short, so nothing here applies to it. The run's profile was taken too late to show the cause.
-- The tables were measured before the control law and the shards' long beat. So 250 kB has no figure with both that beat and large sockets.
+- **`thousand` with 1 MB** collapsed in one run of 25 slots at `f895d805`, and was not run again.

@@ -68,6 +68,12 @@ A pass on a drawn path first counted as that path's own proof too. A quarter of 
 Among 400 simulated nodes with 4 MB blocks, over their first 10 s, a node sent 2,673 datagrams for each block before and 2,368 after. That run is mostly the start, in which both kinds of trial run.
 The size of a datagram is now set by [the runs](runs.md), which shrink as a streamed block's end nears.
 
+## Datagrams for 250 kB
+
+The aim was 60 at an MTU of 9,000, from a model of the first wave alone. `tiny-blocks` ran with 200 validators and 160 slots of 250 kB blocks, of which the first 140 had `times = 0.002`, so that the survey was over.
+The packets of a run of only those 140 were then taken off. That left 158 from a live node for each block, and 455 at an MTU of 1,500, with the same waits. Both count control, and pushes to the dead.
+So a datagram holds about three shreds of the eight that fit. Presumably that is all that one beat has for a peer, since a block has only two sets. That was not traced.
+
 ## What is left
 
 - A hop of 1,420 that is not the node's own interface gives 1,232, and one of 8,500 gives 1,452. Nothing between is searched for.
