@@ -350,6 +350,7 @@ A model that wrote none of these read them from their diffs. All that the last s
 | The script of 819 | As strict. The root that the restarted node is given has no part in the verdict. One reservation: the script does not check that its false receipts are taken, so it would pass if they were malformed. |
 | `a_peer_that_garbles_its_answers…` | As strict. The garbler is always one that is asked, and the test still fails unless a set is checked again. |
 | The marks of 717 and 2702 to 2705, and the list of eight failing scenarios | Gone, with the bounds and seeds that they had. |
+| New marked tests of 2704, 2705 and 2861 | They only add cases that fail. No test that passed has gained a mark. |
 | The law's two cases of a slow reader (2701) | They have their old bounds of 2 to 5 Mbit/s again. |
 | `it_finds_the_fixed_rate_at_which_later_waves_are_needed` | Replaced, and as strict. It allows one miss in 200 blocks where it allowed none in 8, and so fails more often for any true chance over 1 in 2,000. It also gains a two-sided check. |
 | The fuzz target `store` | A new excuse, and sound: it returns on `NoSegments` only if the image has no segment. |

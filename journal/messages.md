@@ -106,3 +106,13 @@ The same program ran twice at `f0cc4c80`, on four cores that were set aside on a
 | a vote to a follower | 0.62, 1.3 | 0.81, 1.4 | 0.94, 1.6 |
 
 An epoch with a new slot time took 1.7 and 3.2 ms for 4 members, and 23 and 25 for 2,000. `ForgetBefore` took 1.7 to 2.1 and 2.3 to 12 ms for 1,000 blocks, and 3.8 and 3.2 for 100,000, on cores and a disk that were shared.
+
+`bulk` ran on the same build, first while other tests took the same four cores, and later with them to itself. A rise is that of the p99 during the transfer, in ms.
+
+| case | shared cores | rise for votes; for blocks | own cores | rise for votes; for blocks |
+| --- | --- | --- | --- | --- |
+| 2 members, MB/s | 89, 96, 84, 91 | 1.1 to 2.2; −1.2 to 10.6 | 104, 104, 105 | 1.1 to 1.7; −0.7 to 1.3 |
+| 2,000 members, all but two down | 88, 92 | 1.9 to 2.4 | 107, 107 | 0.1 |
+| seconds for 50 MB at 15% loss and 50 ms | 4.4, 3.7, 3.4 | −1.9 to 4.3; −4.0 to 9.4 | 2.8 | none |
+
+So the aims of 100 MB/s and 5 ms are met on cores that are free, and not on shared ones.
