@@ -1,4 +1,4 @@
-# A false limit lasts a second or two (open)
+# A false limit lasts a second or two
 
 The tests of [bug 1030](1030-loss-confirmed-a-false-limit.md) found this. If routes grow and begin to lose 15% at the same moment, two simulated runs of nine had blocks that took 1.8 to 1.9 s.
 
@@ -9,3 +9,5 @@ On real processes on a very busy machine, one run of three kept a low limit at s
 **Tried.** Passing over two slow laps left no refusal in five runs, but a lingering limit in three, so it was not kept. Sending more before the cause is known is what made networks collapse in bug 331.
 
 **Test.** `longer_routes_that_begin_to_lose_packets_make_no_block_late`, which is marked.
+
+**Closed** by [the control law](../law.md), in `ad204970`. The test is no longer marked.
