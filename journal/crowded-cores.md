@@ -105,6 +105,9 @@ What is new and grows with the cluster showed in a collapsed run of 1,000 on 12 
 The three were timed only together. They gave 57.6 CPU ms a MB against 58.3 among 120, and **nothing for a block of 2 kB** in the benchmark: 655 to 688 µs against 645 to 687, in four pairs.
 A new profile of that block found no cheap gain either. The largest function that is neither the kernel's nor the signature's is the statuses' walk over live places, with 2.3% of the node.
 
+**The two that are merged did not mend it.** At `b840fb57`, 11, 13 and 13% of the pairs came within 1 s. A cost at the edge is therefore only the likely cause: no healthy run of 1,000 was profiled.
+`full-size` took 19 to 22 CPU ms a MB in those rounds, where `3eb423ad` had taken 13 to 14 on another day. That was not traced either.
+
 I first meant to let short beats stretch. But the launcher already gives these nodes beats of 24 ms. I also suspected key agreement, which is 7% of the profile, but it is over before the first slot.
 
 ## Not measured
