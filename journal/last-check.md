@@ -103,6 +103,21 @@ Forty scenarios of the project's benchmarks and studies were simulated on the fr
 So `packet-limit` is worse than in the last release on this seed. It is marginal in both for its first 3 s, until leaders give up zones.
 In a separate run of its first 12 slots, the file's own seed had two late blocks under `cc66ecaa`, and none now.
 
+`promise` also held at its full 2,000 nodes under `50159759`, on seed 94264, with a p99 of 154 ms. There was no time for the other smaller runs at full size.
+
+**On real processes the machine was too busy to show whether anything has got worse.** These are all the runs, on seed 94263. Other work took up to all of the cores, and changed from run to run.
+
+| scenario | pairs within 1 s under `50159759` | under `cc66ecaa` |
+| --- | --- | --- |
+| `first-light`, `one-city` | all; held | not run |
+| `rough-links` | **76%, failed;** then 93%, and held for the blocks within the promise's bounds | not run |
+| `forks-and-restarts` | **1%, failed;** then 93%, and held likewise | not run |
+| `full-size` | **98% and 10%, both failed** | 82%, failed |
+| `siege` | **72%, failed** | 33%, failed |
+| `real-lanes` | **86%, failed** | 4%, failed |
+
+None of them reported lost data or a wrong block. `thousand`, `many-small` and `small-committee` need all 32 cores, and `two-thousand` many machines, so those were not run.
+
 ## The verdicts
 
 The numbers up to Q133 are those of [the earlier verdicts](last-verdicts.md). A promise that an open bug contradicts is *broken*, whether or not that bug was run.
