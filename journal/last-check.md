@@ -103,7 +103,7 @@ Forty scenarios of the project's benchmarks and studies were simulated on the fr
 So `packet-limit` is worse than in the last release on this seed. It is marginal in both for its first 3 s, until leaders give up zones.
 In a separate run of its first 12 slots, the file's own seed had two late blocks under `cc66ecaa`, and none now.
 
-`promise` also held at its full 2,000 nodes under `50159759`, on seed 94264, with a p99 of 154 ms. There was no time for the other smaller runs at full size.
+`promise` and `sixteen-lanes` also held at their full 2,000 nodes under `50159759`, on seed 94264, with a p99 of 154 and 182 ms. There was no time for the other smaller runs at full size.
 
 **On real processes the machine was too busy to show whether anything has got worse.** These are all the runs, on seed 94263. Other work took up to all of the cores, and changed from run to run.
 
