@@ -1,0 +1,35 @@
+"""709. A crash just after a set has come loses its witness, so a second version is not reported.
+
+With --control the crash comes 2 s later.
+"""
+
+import sys
+
+sys.dont_write_bytecode = True
+from rig import *
+
+
+def main():
+    net = Net(2, schedule="consensus")
+    cheat, node = net.nodes
+    cheat.top = "ledger = false"
+    net.start()
+    [it.call("OpenSlot", slot=1, leader=cheat.key).must() for it in net.nodes]
+    pieces = node.stream("StreamBytes")
+
+    def parts():
+        yield pb.PublishRequest(begin=pb.PublishRequest.Begin(slot=1))
+        yield pb.PublishRequest(data=os.urandom(140_000))
+        time.sleep(60)
+    cheat.api.Publish.future(parts())
+    must(lambda: pieces.items, "the first set")
+    cheat.kill()
+    time.sleep(2 * CONTROL), node.kill()
+    node.start().set_cut([b""]).must()
+    net.start([cheat])
+    node.call("AwaitBlock", id=net.lead(cheat, 1, data=b"second version")).must()
+    proofs = until(lambda: node.read("ListProofs").must(), 6)
+    return not proofs, f"the node got a set of one version and all of another, and has {len(proofs)} proofs"
+
+
+run(main)
