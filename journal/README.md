@@ -147,6 +147,7 @@ A *tester* or a *second reader* in these pages is a language model that did not 
 | [audit](audit.md) | What timings did the audit measure on real processes, and which bugs did it find? |
 | [fuzzing](fuzzing.md) | How long did the fuzz targets run, and what did they and a hostile reading find? |
 | [attackers](attackers.md) | Which lies and which jams do most harm, and so are the ones that scenarios act out? |
+| [what PASSED means](what-passed-means.md) | Why does a run fail although the five promises held? |
 | [checker](checker.md) | How does the checker read the promises, and why can an empty record not pass? |
 | [changed-tests](changed-tests.md) | Is each test that a fix changed as strict as before? |
 | [checks](checks.md) | Which excuses did the checks have, which bugs did those hide, and which are left? |

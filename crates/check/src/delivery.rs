@@ -24,7 +24,7 @@ fn measure_window(run: &Run, blocks: &[Measured], index: usize, window: &Window)
     let (script, span) = (run.script, run.script.span_of_window(window));
     let is_inside = |slot| window.contains(script.scenario.height_of(slot), script.lane_of(slot));
     let blocks = Vec::from_iter(blocks.iter().filter(|it| is_inside(it.slot.slot)));
-    let signed = blocks.iter().filter(|it| is_signed(run, it));
+    let signed = blocks.iter().filter(|it| it.is_signed(run));
     let signed_pairs = signed.clone().flat_map(|it| &it.pairs);
     let missed = blocks.iter().filter(|it| share(it, Pair::is_complete_within_1s) < 0.99);
     let mended = missed.map(|it| script.span_of(it.slot.slot).until).fold(span.from, Ord::max);
@@ -34,9 +34,7 @@ fn measure_window(run: &Run, blocks: &[Measured], index: usize, window: &Window)
         name: window.name.clone(),
         delivery: measure(run, &blocks, span),
         after_last_byte_ms: percentiles(signed_pairs.map(|pair| pair.after_last_byte)),
-        sending_ms: percentiles(
-            signed.map(|it| Some(it.last_shred? - script.last_byte_at(it.slot))),
-        ),
+        sending_ms: percentiles(signed.map(|it| it.sending(run))),
         on_time_after_ms: (mended < span.until).then(|| time::to_ms(mended - span.from)),
         vote_beyond_path_ms: percentiles(waits_of_votes(run, span).map(Some)),
         control_packets_per_second: control as f64 / live.len() as f64 / seconds(span),
@@ -65,8 +63,8 @@ fn measure(run: &Run, blocks: &[&Measured], span: Span) -> Delivery {
     for block in blocks {
         let (len, wanted) = (block.slot.len, run.script.wanted_len(block.slot.slot));
         offered += wanted as f64;
-        shortened_blocks += usize::from(len < wanted);
-        if is_signed(run, block) {
+        shortened_blocks += usize::from(block.is_cut(run));
+        if block.is_signed(run) {
             signed += len as f64;
             on_time += len as f64 * share_within_1s_of_signature(run, block);
         } else {
@@ -83,13 +81,6 @@ fn measure(run: &Run, blocks: &[&Measured], span: Span) -> Delivery {
     }
 }
 
-/// Whether the record shows that the leader signed any of the block.
-fn is_signed(run: &Run, block: &Measured) -> bool {
-    let at_leader = run.nodes[block.slot.leader].in_slot(block.slot.slot);
-    at_leader.began_signing.or(at_leader.sent).is_some()
-        || run.nodes.iter().any(|node| node.completion(block.slot.block()).is_some())
-}
-
 /// No event tells of a block's last signature. But the leader then stores the block and sends the rest of
 /// it, so the earlier of those two stands for it. A block that the leader never finished counts as late.
 fn share_within_1s_of_signature(run: &Run, block: &Measured) -> f64 {
@@ -101,7 +92,7 @@ fn share_within_1s_of_signature(run: &Run, block: &Measured) -> f64 {
 }
 
 fn share(block: &Measured, counts: impl Fn(&Pair) -> bool) -> f64 {
-    block.pairs.iter().filter(|pair| counts(pair)).count() as f64 / block.pairs.len() as f64
+    block.pairs.iter().filter(|pair| counts(pair)).count() as f64 / block.pairs.len().max(1) as f64
 }
 
 fn seconds(span: Span) -> f64 {

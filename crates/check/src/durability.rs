@@ -6,12 +6,13 @@ use std::iter::successors;
 use kestrel_scenario::digest::Digest;
 use kestrel_scenario::record::{ReadReason, RecordEvent};
 use kestrel_scenario::scenario::FaultKind;
-use kestrel_scenario::script::Script;
+use kestrel_scenario::script::{RESTART_TIME, Script};
 use kestrel_scenario::time::{Micros, NEVER, Span};
 use kestrel_shred::{BlockRef, PerLane};
 
 use crate::findings::Findings;
 use crate::history::{History, Run};
+use crate::integrity::READ_TIME;
 use crate::report::Concern::{self, Durability};
 
 /// Whether `block` can never be rooted once `root` is the root of its lane.
@@ -87,7 +88,8 @@ fn lost_at_restart(
             findings.add(Durability, node, block.slot, format!("completed the block, but {why}"));
         }
     }
-    if let (Some(block), None) = (owed.first(), stops.next()) {
+    let is_stopped_soon = stops.any(|it| it.span.from < restarted + RESTART_TIME + READ_TIME);
+    if let Some(block) = owed.first().filter(|_| !is_stopped_soon) {
         let why = format!("{} rooted blocks were never read back after its restart", owed.len());
         findings.add(Concern::Run, node, block.slot, why);
     }

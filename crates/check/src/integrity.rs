@@ -7,13 +7,16 @@ use kestrel_scenario::digest::Digest;
 use kestrel_scenario::record::{ReadReason, RecordEvent};
 use kestrel_scenario::scenario::FaultKind;
 use kestrel_scenario::script::Script;
-use kestrel_scenario::time::{Micros, NEVER, Span};
+use kestrel_scenario::time::{Micros, SECOND, Span};
 use kestrel_shred::{BlockRef, PerLane, PublicKey};
 
 use crate::durability::has_lost;
 use crate::findings::Findings;
 use crate::history::{History, Run};
 use crate::report::Concern;
+
+/// The time that a runner has to read a block back. Only a stop within it excuses a read that is absent.
+pub(crate) const READ_TIME: Micros = 3 * SECOND;
 
 /// Returns the number of wrong blocks. A block counts once for each node at which it is wrong.
 pub(crate) fn check(run: &Run, findings: &mut Findings) -> usize {
@@ -100,10 +103,10 @@ fn check_node(run: &Run, node: usize, history: &History, findings: &mut Findings
             }
         }
     }
-    // A completed block may go unread if the node stopped, or if the block lost to the root and was
+    // A completed block may go unread if the node stopped soon after, or if the block lost to the root and was
     // pruned first.
     for (block, at) in unread {
-        let stopped = history.touched_by(Span::new(at, NEVER), FaultKind::stops_node);
+        let stopped = history.touched_by(Span::new(at, at + READ_TIME), FaultKind::stops_node);
         if !stopped && !has_lost(script, block, roots[block.slot]) && !wrong.contains(&block) {
             findings.add(Concern::Run, node, block.slot, "the completed block was never read back");
         }

@@ -8,6 +8,7 @@ mod answers;
 mod completeness;
 mod costs;
 mod delivery;
+mod disks;
 mod durability;
 mod equivocation;
 mod findings;
@@ -18,6 +19,7 @@ pub mod html;
 mod ideal;
 mod integrity;
 mod machines;
+mod outcomes;
 mod overload;
 mod pairs;
 mod phases;
@@ -43,7 +45,8 @@ use crate::report::{Concern, Group, Report, Verdict};
 pub fn check(record: &Record) -> Report {
     let run = Run::new(record);
     let mut findings = Findings::new(run.script.lanes());
-    let blocks = pairs::measure(&run);
+    let offered = pairs::measure(&run);
+    let blocks = Vec::from_iter(offered.iter().filter(|it| it.is_undisturbed).cloned());
     let pairs = || blocks.iter().flat_map(|block| &block.pairs);
     let next_leaders = || blocks.iter().filter_map(|block| block.next_leader_pair(run.script));
     let within_1s = pairs().filter(|pair| pair.is_complete_within_1s()).count();
@@ -60,6 +63,8 @@ pub fn check(record: &Record) -> Report {
     let unsafe_prunes = durability::unsafe_prunes(&run, &mut findings);
     let catch_up = durability::catch_up(&run, &mut findings);
     answers::check(&run, &mut findings);
+    let outcomes = outcomes::check(&run, &offered, &mut findings);
+    let slow_disk = disks::explain_lateness(&run, &mut findings);
     let judged_blocks = blocks.iter().filter(|block| block.within_bounds).count();
 
     let offsets = record.parts.iter().filter_map(|part| Some((part.host, part.clock_offset?)));
@@ -73,6 +78,7 @@ pub fn check(record: &Record) -> Report {
         lanes: run.script.lanes().count(),
         blocks: blocks.len(),
         judged_blocks,
+        outcomes,
         pairs: pairs().count(),
         after_last_byte_ms: percentiles(pairs().map(|pair| pair.after_last_byte)),
         after_last_shred_ms: percentiles(pairs().map(|pair| pair.after_last_shred)),
@@ -86,8 +92,8 @@ pub fn check(record: &Record) -> Report {
         ),
         next_leader_direct_ms: percentiles(next_leaders().map(|pair| Some(pair.direct))),
         within_1s_share: within_1s as f64 / pairs().count().max(1) as f64,
-        delivery: delivery::whole_run(&run, &blocks),
-        windows: delivery::windows(&run, &blocks),
+        delivery: delivery::whole_run(&run, &offered),
+        windows: delivery::windows(&run, &offered),
         worst_block_on_time: per_block.iter().map(|b| b.on_time).reduce(f64::min).unwrap_or(0.0),
         worst_block_within_1s_of_last_byte: (per_block.iter())
             .map(|block| block.within_1s_of_last_byte)
@@ -116,7 +122,8 @@ pub fn check(record: &Record) -> Report {
         per_region,
         per_block,
         promises: findings.promises(),
-        verdicts: verdicts(&findings, judged_blocks, &catch_up),
+        verdicts: verdicts(&findings, judged_blocks, &catch_up, slow_disk.is_some()),
+        slow_disk,
         whole: !findings.counts.contains_key(&Concern::Run),
         clock_offsets_ms: offsets.map(|(host, offset)| (host, time::to_ms(offset))).collect(),
         findings: findings.kept,
@@ -128,11 +135,13 @@ fn verdicts(
     findings: &Findings,
     judged_blocks: usize,
     catch_up: &CatchUp,
+    is_disk_slow: bool,
 ) -> BTreeMap<Concern, Verdict> {
     let due_to_leaders = catch_up.unsent_blocks + catch_up.nodes_stalled_by_leaders;
     let verdict = |promise| match (promise, findings.counts.get(&promise)) {
         // Nobody can keep a block that was never sent, so such a run shows nothing either way.
         (Concern::Durability, Some(&count)) if count == due_to_leaders => Verdict::Unproven,
+        (Concern::Timeliness, _) if is_disk_slow => Verdict::Unproven,
         (_, Some(_)) => Verdict::Broken,
         _ if findings.counts.contains_key(&Concern::Run) => Verdict::Unproven,
         (Concern::Timeliness, None) if judged_blocks == 0 => Verdict::NotTested,

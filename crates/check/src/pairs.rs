@@ -21,9 +21,13 @@ const CLOCK_RECOVERY: Micros = 5 * time::SECOND;
 /// A node that opens a slot later than this after its last shred is too late to relay it.
 const LATEST_OPENING: Micros = 500 * time::MILLI;
 
-/// A block with at least one pair.
+/// A block that an honest leader was offered while it was neither down nor cut off.
+#[derive(Clone)]
 pub(crate) struct Measured<'a> {
     pub slot: &'a ScriptedSlot,
+    /// Whether no fault touched its leader and at least one other node. Only such blocks count in the waits.
+    /// The pairs of any other block are with all nodes that run, if no node is untouched.
+    pub is_undisturbed: bool,
     /// When the leader sent its last shred, or `None` if it never finished sending.
     pub last_shred: Option<Micros>,
     pub within_bounds: bool,
@@ -33,6 +37,7 @@ pub(crate) struct Measured<'a> {
 }
 
 /// One block at one node. A wait is `None` if the node never got that far.
+#[derive(Clone)]
 pub(crate) struct Pair {
     pub node: usize,
     pub after_last_byte: Option<Micros>,
@@ -74,18 +79,31 @@ fn measure_block<'a>(run: &Run, slot: &'a ScriptedSlot) -> Option<Measured<'a>> 
     let (span, lane) = (script.span_of(slot.slot), script.lane_of(slot.slot));
     let last_shred = leader.in_slot(slot.slot).sent;
     let until = |wait| Span::new(span.from, last_shred.unwrap_or(span.until) + wait);
-    if !leader.untouched(until(ON_TIME)) || !is_caught_up(run, leader, slot) {
+    let is_out = |history: &History, span| {
+        history.touched_by(span, |kind| kind.silences_node() || kind.is_dishonest())
+    };
+    if is_out(leader, until(ON_TIME)) {
         return None;
     }
-    let live = run.histories().filter(|(node, history)| {
-        let deadline = history.timed_from(slot.slot, until(0).until) + ANSWER_TIME;
-        // A node that opens the slot only after its block has lost to the root has no use for it.
-        let root = history.in_slot(slot.slot).opened.and_then(|at| script.root_at(at, lane));
-        let has_lost = root.is_some_and(|it| it.slot > slot.slot) && !script.on_chain(slot.block());
-        *node != slot.leader && !has_lost && history.untouched(Span::new(span.from, deadline))
-    });
+    let receivers = |is_live: &dyn Fn(&History, Span) -> bool| {
+        Vec::from_iter(run.histories().filter(|(node, history)| {
+            let deadline = history.timed_from(slot.slot, until(0).until) + ANSWER_TIME;
+            // A node that opens the slot only after its block has lost to the root has no use for it.
+            let root = history.in_slot(slot.slot).opened.and_then(|at| script.root_at(at, lane));
+            let has_lost =
+                root.is_some_and(|it| it.slot > slot.slot) && !script.on_chain(slot.block());
+            *node != slot.leader && !has_lost && is_live(history, Span::new(span.from, deadline))
+        }))
+    };
+    let untouched = receivers(&|history, span| history.untouched(span));
+    let has_pairs = untouched.iter().any(|&(node, _)| !script.world.is_follower(node));
+    let is_undisturbed =
+        has_pairs && leader.untouched(until(ON_TIME)) && is_caught_up(run, leader, slot);
+    let live =
+        if has_pairs { untouched } else { receivers(&|history, span| !is_out(history, span)) };
     let backlog = least_backlog(script, slot);
     let (followers, pairs): (Vec<_>, Vec<_>) = live
+        .into_iter()
         .map(|(node, history)| {
             let done = history.completion(slot.block());
             let connected_at = history.connected_at(slot.block());
@@ -110,10 +128,10 @@ fn measure_block<'a>(run: &Run, slot: &'a ScriptedSlot) -> Option<Measured<'a>> 
             }
         })
         .partition(|pair| script.world.is_follower(pair.node));
-    let within_bounds =
-        is_within_bounds(run, until(ON_TIME), |history, now| !history.untouched(now))
-            && were_relays_open(run, slot, until(LATEST_OPENING).until);
-    (!pairs.is_empty()).then_some(Measured { slot, last_shred, within_bounds, pairs, followers })
+    let within_bounds = is_undisturbed
+        && is_within_bounds(run, until(ON_TIME), |history, now| !history.untouched(now))
+        && were_relays_open(run, slot, until(LATEST_OPENING).until);
+    Some(Measured { slot, is_undisturbed, last_shred, within_bounds, pairs, followers })
 }
 
 /// Whether the leader of `slot` had to take its block. Long paths may make a block late, but they carry as much as
@@ -221,6 +239,28 @@ fn is_within_bounds(run: &Run, span: Span, is_faulty: fn(&History, Span) -> bool
 }
 
 impl Measured<'_> {
+    /// Whether the record shows that the leader signed any of the block.
+    pub fn is_signed(&self, run: &Run) -> bool {
+        let at_leader = run.nodes[self.slot.leader].in_slot(self.slot.slot);
+        at_leader.began_signing.or(at_leader.sent).is_some()
+            || run.nodes.iter().any(|node| node.completion(self.slot.block()).is_some())
+    }
+
+    /// Whether its client had more to send.
+    pub fn is_cut(&self, run: &Run) -> bool {
+        self.slot.len < run.script.wanted_len(self.slot.slot)
+    }
+
+    /// The time from its last byte to its last shred, if that ever left.
+    pub fn sending(&self, run: &Run) -> Option<Micros> {
+        Some(self.last_shred? - run.script.last_byte_at(self.slot))
+    }
+
+    /// Whether over 1% of its pairs were not on time.
+    pub fn is_late(&self) -> bool {
+        self.late_pairs().count() * 100 > self.pairs.len()
+    }
+
     pub fn late_pairs(&self) -> impl Iterator<Item = &Pair> {
         self.pairs.iter().filter(|pair| !pair.on_time())
     }

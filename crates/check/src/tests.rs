@@ -3,6 +3,7 @@
 mod delivery;
 mod lanes;
 mod network;
+mod outcomes;
 
 use kestrel_scenario::digest::Digest;
 use kestrel_scenario::record::{Entry, Mode, ReadReason, RecordEvent, Recorder};
@@ -73,12 +74,18 @@ fn erase(record: &mut Record, matches: impl Fn(&RecordEvent) -> bool) {
     entry(record, matches).event = RecordEvent::DiskFault;
 }
 
+/// The tests of [`outcomes`] look at the blocks that fall short.
 #[track_caller]
 fn expect(record: &Record, broken: &[Concern]) -> Report {
     let report = check(record);
-    let found = report.finding_counts.keys().copied().filter(|&it| it != Concern::Note);
+    let found = report
+        .finding_counts
+        .keys()
+        .copied()
+        .filter(|it| ![Concern::Note, Concern::Shortfall].contains(it));
     assert_eq!(Vec::from_iter(found), broken, "{report}");
-    assert_eq!(report.exit_code(), u8::from(!broken.is_empty()), "{report}");
+    let fell_short = report.finding_counts.contains_key(&Concern::Shortfall);
+    assert_eq!(report.exit_code(), u8::from(!broken.is_empty() || fell_short), "{report}");
     let promises = serde_json::to_value(report.promises).unwrap();
     for promise in Concern::PROMISES {
         let held = !broken.contains(&promise) && !broken.contains(&Concern::Run);
@@ -155,7 +162,9 @@ fn the_floor_includes_a_whole_blocks_time_on_the_leaders_link() {
 #[test]
 fn a_sweep_calls_a_block_late_from_its_last_byte_and_beyond_the_bounds_too() {
     let run = |seed: u64, loss: f64, delay: Micros| {
-        let mut record = ideal::record(&format!("seed = {seed}{QUIET}network.loss = {loss}"));
+        let mut record = ideal::record(&format!(
+            "seed = {seed}{QUIET}network.loss = {loss}\nallow.unjudged = 'all'"
+        ));
         entry(&mut record, completes(5)).at += delay;
         check(&record)
     };

@@ -18,7 +18,7 @@ const CLOCK_TOLERANCE: Micros = 400 * time::MILLI;
 pub(crate) fn check(run: &Run, blocks: &[Measured], findings: &mut Findings) -> usize {
     for block in blocks {
         let (late, all) = (block.late_pairs().count(), block.pairs.len());
-        if block.within_bounds && late * 100 > all {
+        if block.within_bounds && block.is_late() {
             let why = format!("{late} of {all} nodes were not on time: {}", explain(block));
             findings.add(Timeliness, None, block.slot.slot, why);
         }

@@ -7,7 +7,7 @@ use serde::Serialize;
 use super::Percentiles;
 use super::summary::percent;
 
-/// The fate of the bytes of some measured blocks. Each rate is for all lanes together.
+/// The fate of the bytes of some offered blocks. Each rate is for all lanes together.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 pub struct Delivery {
     /// What the clients had to send, before they heeded any advice.

@@ -7,6 +7,7 @@
 mod breakdown;
 mod delivery;
 mod group;
+mod outcomes;
 mod summary;
 mod waits;
 
@@ -21,6 +22,7 @@ use serde::Serialize;
 pub use self::breakdown::{Breakdown, Machines, Phase, Spread, WaitParts};
 pub use self::delivery::{Delivery, WindowReport};
 pub use self::group::Group;
+pub use self::outcomes::Outcomes;
 
 /// What a run showed. Its `Display` is the summary for the terminal.
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -41,6 +43,11 @@ pub struct Report {
     pub blocks: usize,
     /// How many of those blocks were within the bounds of the timeliness promise.
     pub judged_blocks: usize,
+    /// What became of every block that an honest, running leader was offered.
+    pub outcomes: Outcomes,
+    /// If blocks were late, and the disk of a host is too slow for its nodes: by how much.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub slow_disk: Option<String>,
     /// How many pairs of a block and a node were measured.
     pub pairs: usize,
     /// The wait from the last byte being due to the leader until the node completes the block.
@@ -357,6 +364,8 @@ pub enum Concern {
     /// A node was wrong about being ready, refused a final root, or denied that a rooted block exists. That is
     /// none of the five promises, but it fails the run.
     Answers,
+    /// More blocks were refused, cut, slow to leave or unjudged than the scenario allows, which fails the run.
+    Shortfall,
     /// The finding breaks no promise, but may explain another finding.
     Note,
 }
@@ -378,7 +387,7 @@ impl Concern {
 }
 
 impl Report {
-    /// Whether every promise held, and something was measured.
+    /// Whether every promise held, something was measured, and no more blocks fell short than the scenario allows.
     pub fn passed(&self) -> bool {
         self.pairs > 0 && self.finding_counts.keys().all(|&concern| concern == Concern::Note)
     }

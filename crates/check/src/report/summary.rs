@@ -32,26 +32,32 @@ impl Display for Report {
         self.write_figures(f)?;
         self.write_overload(f)?;
         self.write_findings(f)?;
-        let any_broken = self.verdicts.values().any(|&verdict| verdict == Verdict::Broken);
-        match (self.passed(), self.whole, pairs) {
-            (true, ..) if *judged_blocks == 0 => {
-                write!(f, "\nPASSED: four promises held, and timeliness was not tested")
-            }
-            (true, ..) => write!(f, "\nPASSED: all five promises held"),
-            (_, false, _) => {
-                write!(f, "\nFAILED: the run did not follow its script, or its record has gaps")
-            }
-            (_, _, 0) => write!(f, "\nFAILED: no block was measured at any live node"),
-            _ if any_broken => write!(f, "\nFAILED: a promise was broken"),
-            _ if self.finding_counts.contains_key(&Concern::Answers) => {
-                write!(f, "\nFAILED: a node gave a wrong answer")
-            }
-            _ => write!(f, "\nFAILED: leaders did not finish their blocks"),
-        }
+        write!(f, "\n{} ({})", self.conclusion(), self.outcomes)
     }
 }
 
 impl Report {
+    fn conclusion(&self) -> String {
+        let is_broken = self.verdicts.values().any(|&verdict| verdict == Verdict::Broken);
+        let has = |concern| self.finding_counts.contains_key(&concern);
+        let text = match (self.passed(), &self.slow_disk) {
+            (true, _) if self.judged_blocks == 0 => {
+                "PASSED: four promises held, and timeliness was not tested"
+            }
+            (true, _) => "PASSED: all five promises held",
+            (_, Some(why)) if !is_broken && !has(Concern::Answers) => {
+                return format!("UNPROVEN: {why}; give --data a faster folder");
+            }
+            _ if !self.whole => "FAILED: the run did not follow its script, or its record has gaps",
+            _ if self.pairs == 0 => "FAILED: no block was measured at any live node",
+            _ if is_broken => "FAILED: a promise was broken",
+            _ if has(Concern::Answers) => "FAILED: a node gave a wrong answer",
+            _ if has(Concern::Durability) => "FAILED: leaders did not finish their blocks",
+            _ => "FAILED: more blocks fell short than the scenario allows",
+        };
+        text.into()
+    }
+
     fn write_waits(&self, f: &mut Formatter<'_>) -> Result {
         self.write_table_of_waits(f)?;
         writeln!(
@@ -203,6 +209,7 @@ impl Report {
         }
         for (concern, heading) in [
             (Concern::Answers, "wrong answers"),
+            (Concern::Shortfall, "blocks that fell short"),
             (Concern::Run, "gaps in the run"),
             (Concern::Note, "notes"),
         ] {

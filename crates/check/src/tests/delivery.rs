@@ -11,7 +11,7 @@ fn windowed() -> Record {
 }
 
 /// Leaves no sign of the block of `slot`, but that its leader recorded `instead` of sending it.
-fn unsend(record: &mut Record, slot: u64, instead: RecordEvent) {
+pub(super) fn unsend(record: &mut Record, slot: u64, instead: RecordEvent) {
     let entries = &mut record.parts[0].entries;
     entries.retain(|it| !completes(slot)(&it.event));
     let sent = entries.iter_mut().find(|it| it.event == RecordEvent::Sent { slot: Slot(slot) });

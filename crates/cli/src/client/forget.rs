@@ -7,11 +7,10 @@ use kestrel_shred::Slot;
 use super::Connection;
 use crate::Outcome;
 
-/// Delete the blocks before a final slot, in all lanes and for good. The node's config must have `allow_forgetting = true`.
+/// Delete the blocks before a final slot, for good. The node's config must have `allow_forgetting = true`.
 ///
 /// Each lane's root stays, as do proofs, epochs and the record of signed slots.
 #[derive(clap::Args)]
-#[command(mut_arg("api", |api| api.conflicts_with("config")))]
 pub struct Args {
     /// The first slot whose blocks are kept.
     #[arg(long, value_name = "SLOT")]

@@ -57,7 +57,8 @@ impl Bench {
         let report: Value =
             serde_json::from_slice(&fs::read(self.path("report.json")).unwrap()).unwrap();
         let held = report["promises"].as_object().unwrap().values().all(|held| held == true);
-        assert_eq!(output.status.code(), Some(i32::from(!held)));
+        let fell_short = report["finding_counts"].get("shortfall").is_some();
+        assert_eq!(output.status.code(), Some(i32::from(!held || fell_short)));
         report
     }
 
@@ -425,4 +426,19 @@ fn a_kept_devnet_with_lanes_takes_a_file_and_the_root_of_each_lane_moves() {
     lines.for_each(drop);
     launcher.wait().unwrap();
     assert!(bench.is_clean());
+}
+
+// Bug 3404.
+#[test]
+fn a_block_that_was_signed_and_then_failed_is_not_counted_as_refused() {
+    let bench = Bench::new("");
+    // No link carries a streamed block of this size in its time.
+    let scenario = "slots = 1\nslot_ms = 1500\nsettle_s = 0\nvalidators.count = 3
+        blocks.size = '8MB'\nnetwork = { latency = '1ms', link_mbit = 5 }";
+    fs::write(bench.path("scenario.toml"), scenario).unwrap();
+    for command in [bench.cluster(""), bench.kestrel("sim --scenario scenario.toml")] {
+        let report = bench.report(command);
+        assert!(report["findings"].to_string().contains("could not publish"), "{report:#}");
+        assert_eq!([&report["outcomes"]["refused"], &report["outcomes"]["late"]], [0, 1]);
+    }
 }

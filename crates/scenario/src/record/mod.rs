@@ -84,8 +84,10 @@ pub enum RecordEvent {
     Publish { slot: Slot, parent: Option<BlockRef>, len: u64 },
     /// Call: as it was asked to publish, the node was also asked how much the network carries.
     Capacity { bytes_per_second: u64 },
-    /// The node signed the first set of its block. This is recorded only for clients that are not scripted.
+    /// The node signed the first set of its block.
     Signed { slot: Slot },
+    /// Before the run, the disk of the node's host took synced writes at this rate.
+    DiskRate { bytes_per_second: u64 },
     /// A vote came, which the node `from` had been given so many microseconds before.
     Vote { from: usize, after: Micros },
     /// The publish call failed.

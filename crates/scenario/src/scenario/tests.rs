@@ -143,7 +143,7 @@ fn paths_are_relative_to_the_scenario_file() {
 fn every_scenario_that_the_project_ships_loads_under_its_own_name() {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios");
     for path in folder.read_dir().unwrap().map(|entry| entry.unwrap().path()) {
-        if path.ends_with("three-sites.csv") || path.is_dir() {
+        if path.extension().is_some_and(|it| it == "csv") || path.is_dir() {
             continue;
         }
         let scenario = Scenario::load(&path).unwrap();

@@ -263,6 +263,19 @@ impl Script {
             && !self.slots.iter().any(|slot| slot.leader == node && slot.cheat.is_some())
     }
 
+    /// The bytes of all blocks that one node stores.
+    pub fn stored_bytes(&self) -> u64 {
+        let blocks = self.slots.iter().map(|slot| (slot.len * slot.versions.len()) as u64);
+        // The sets' headers and the index add about a twentieth.
+        blocks.sum::<u64>() * 21 / 20
+    }
+
+    /// The mean rate at which the nodes of `host` store them together.
+    pub fn stored_bytes_per_second(&self, host: usize) -> u64 {
+        let millis = self.scenario.slots * u64::from(self.scenario.slot_ms);
+        self.stored_bytes() * 1000 / millis * self.world.nodes_on(host).count() as u64
+    }
+
     /// The age of its root at which a node stops being current.
     pub fn max_root_age(&self) -> Micros {
         let slot_len = std::time::Duration::from_millis(self.scenario.slot_ms.into());

@@ -12,8 +12,9 @@
 
 use kestrel_scenario::rng::{self, Rng};
 use kestrel_scenario::scenario::{
-    Amount, Blocks, ConsensusSlots, Disk, Equivocation, EquivocationStyle, Fault, FaultKind, Feed,
-    Finalize, LanePlan, Latency, Network, Pick, Region, Scenario, Size, Sizes, Stake, Validators,
+    Allow, Allowance, Amount, Blocks, ConsensusSlots, Disk, Equivocation, EquivocationStyle, Fault,
+    FaultKind, Feed, Finalize, LanePlan, Latency, Network, Pick, Region, Scenario, Size, Sizes,
+    Stake, Validators,
 };
 use kestrel_scenario::time::MILLI;
 use kestrel_shred::Lanes;
@@ -23,6 +24,15 @@ use super::upheavals;
 
 /// The most bytes of block that all lanes together have for each millisecond of a slot.
 const BYTES_FOR_A_MILLISECOND: u64 = 10_000;
+
+/// Random faults leave the promise's bounds, and keep leaders from signing and sending. A refusal within the bounds
+/// still breaks the promise.
+const ANY_FAULTS: Allow = Allow {
+    refused: Allowance::All,
+    cut: Allowance::Blocks(0),
+    slow_to_leave: Allowance::All,
+    unjudged: Allowance::All,
+};
 
 /// The scenario for `seed`. The same seed always gives the same scenario.
 pub fn draw(seed: u64) -> Scenario {
@@ -47,6 +57,7 @@ pub fn draw(seed: u64) -> Scenario {
         lanes: LanePlan::default(),
         blocks: blocks(rng),
         network: network(rng),
+        allow: ANY_FAULTS,
         protocol: protocol(rng),
         epochs: Vec::new(),
         faults: (0..rng.usize(1..=6)).map(|_| fault(rng, slots, count)).collect(),

@@ -40,6 +40,7 @@ pub fn draw_overloaded(seed: u64) -> Option<Scenario> {
         slots = {slots}
         slot_ms = {slot_ms}
         settle_s = 60
+        allow = {{ refused = 'all', cut = 'all', slow_to_leave = 'all' }}
         validators = {{ count = {count}, stake = 'equal' }}
         lanes = {{ count = {lanes}, slots_per_leader = {} }}
         blocks = {{ size = {size}, max = '4MB', feed = 'burst', client = '{client}', finalize_after = 20 }}

@@ -27,6 +27,7 @@ fn slow_relays_with_much_stake_make_no_block_late() {
         "seed = 55502549
         slots = 14
         settle_s = 60
+        allow.unjudged = 8
         validators = { count = 14, stake = 'zipf:1' }
         blocks = { size = ['50kB', '3kB', '140kB', '4MB'], feed = 'burst' }
         network = { latency = '1ms', loss = 0.1, duplicate = 0.02, corrupt = 0.05, clock_skew_ms = 20 }
@@ -58,6 +59,7 @@ fn lying_sybils_with_a_twentieth_of_the_stake_make_no_block_late() {
 fn a_fifth_of_the_stake_that_withholds_now_and_then_makes_no_block_late() {
     let report = assert_all_on_time(&simulate(&format!(
         "{LOSSY}validators.count = 100
+        allow.unjudged = 'all'
         fault = [{{ kind = 'withhold', from_slot = 1, stake = 0.2, every = 3 }}]"
     )));
     assert!(report.later_wave_pairs > 0, "the withholders did no harm at all");

@@ -14,4 +14,5 @@ mod overloaded_lanes;
 mod partners;
 mod promises;
 mod starved;
+mod uneven_machines;
 mod withholding_feeders;

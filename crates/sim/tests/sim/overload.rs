@@ -34,6 +34,9 @@ const SMALL_CLUSTER: &str = "
     network = { jitter_ms = 5, loss = 0.01, link_mbit = 1000 }
 ";
 
+/// The two slowed nodes of twenty lead about two of the fault's slots.
+const SLOWED_LEADERS: &str = "allow = { unjudged = 3, slow_to_leave = 3, refused = 3 }";
+
 fn small_cluster(rest: &str) -> (Report, usize) {
     simulate(Scenario::parse(&format!("{SMALL_CLUSTER}{rest}")).unwrap())
 }
@@ -54,7 +57,7 @@ fn a_node_with_half_the_link_or_processor_says_so_harms_nobody_and_catches_up() 
 fn an_overloaded_node_is_on_time_for_the_first_block_after_its_fault() {
     for (seed, fault) in (0..).zip(["link_mbit = 26", "link_mbit = 5", "cpu_share = 0.0075"]) {
         let (report, overloaded) = small_cluster(&format!(
-            "seed = {seed}\nslots = 24
+            "seed = {seed}\nslots = 24\n{SLOWED_LEADERS}
              fault = [{{ kind = 'slow', from_slot = 3, until_slot = 18, count = 2, {fault} }}]"
         ));
         assert!(report.passed() && report.worst_block_on_time == 1.0, "{fault}: {report}");
@@ -64,24 +67,24 @@ fn an_overloaded_node_is_on_time_for_the_first_block_after_its_fault() {
 
 #[test]
 fn a_node_whose_socket_is_full_when_its_fault_ends_is_on_time_for_the_next_block() {
-    let (report, overloaded) = small_cluster(
-        "seed = 8\nslots = 24
-         fault = [{ kind = 'slow', from_slot = 3, until_slot = 18, count = 2, cpu_share = 0.0075 }]",
-    );
+    let (report, overloaded) = small_cluster(&format!(
+        "seed = 8\nslots = 24\n{SLOWED_LEADERS}
+         fault = [{{ kind = 'slow', from_slot = 3, until_slot = 18, count = 2, cpu_share = 0.0075 }}]",
+    ));
     assert!(report.passed() && report.worst_block_on_time == 1.0, "{report}");
     assert!(overloaded > 0, "no node said that it was overloaded");
 }
 
 #[test]
 fn waves_that_fail_without_filling_a_link_break_no_promise() {
-    for fault in [
-        "kind = 'truncate'",
-        "kind = 'weather', loss = 0.6",
-        "kind = 'withhold', stake = 0.8",
-        "kind = 'slow', count = 2, delay_ms = 300",
+    for (fault, allow) in [
+        ("kind = 'truncate'", ""),
+        ("kind = 'weather', loss = 0.6", "unjudged = 12, slow_to_leave = 9"),
+        ("kind = 'withhold', stake = 0.8", "unjudged = 12"),
+        ("kind = 'slow', count = 2, delay_ms = 300", "unjudged = 3"),
     ] {
         let (report, _) = small_cluster(&format!(
-            "slots = 16\nfault = [{{ from_slot = 3, until_slot = 12, {fault} }}]"
+            "slots = 16\nallow = {{ {allow} }}\nfault = [{{ from_slot = 3, until_slot = 12, {fault} }}]"
         ));
         assert!(report.passed(), "{fault}: {report}");
     }

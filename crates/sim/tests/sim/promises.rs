@@ -120,7 +120,7 @@ fn a_proof_that_was_stored_just_before_a_crash_is_still_told() {
 #[test]
 fn the_last_honest_node_must_prove_a_late_version_though_every_head_has_died() {
     let mut record = simulate(
-        "seed = 105480\nslots = 10\nslot_ms = 200\nvalidators.count = 14
+        "seed = 105480\nslots = 10\nslot_ms = 200\nvalidators.count = 14\nallow.unjudged = 4
          blocks = { size = '1kB', feed = 'burst', finalize_after = 0 }
          fault = [{ from_slot = 9.5, pick = 'nodes:2-13' },
                   { kind = 'equivocate', how = 'late', from_slot = 9 }]",
@@ -150,7 +150,7 @@ fn a_design_that_cannot_keep_the_promise_is_seen_to_break_it() {
 #[test]
 fn joiners_catch_up_and_blocks_stay_on_time_across_changes_of_the_validator_set() {
     let report = report(
-        "slots = 30\nblocks.size = '50kB'
+        "slots = 30\nblocks.size = '50kB'\nallow.unjudged = 2
          epoch = [{ first_slot = 10, join = 4, leave = 3, shuffle_stakes = true },
                   { first_slot = 20, join = 1, leave = 5 }]",
     );
@@ -160,7 +160,7 @@ fn joiners_catch_up_and_blocks_stay_on_time_across_changes_of_the_validator_set(
 #[test]
 fn a_node_whose_epoch_is_late_is_never_deceived_by_a_former_leader() {
     let record = simulate(
-        "slots = 20\nblocks.size = '9kB'
+        "slots = 20\nblocks.size = '9kB'\nallow.unjudged = 'all'
          epoch = [{ first_slot = 8, shuffle_stakes = true }]
          fault = [{ kind = 'usurp', versions = 2, pick = 'top-stake', count = 2 },
                   { kind = 'late-epoch', pick = 'nodes:15', until_slot = 18 }]",
@@ -266,6 +266,7 @@ fn a_proof_against_a_usurper_that_is_told_as_unconfirmed_is_no_false_accusation(
     let record = simulate(
         "seed = 2048
         slots = 21
+        allow = { unjudged = 'all', refused = 3 }
         consensus = { open_spread_ms = 1500, leaders_known = false }
         validators = { count = 30, stake = 'zipf:1' }
         blocks = { size = '3kB', finalize_after = 4 }
@@ -297,6 +298,7 @@ fn nodes_recover_from_clock_steps_either_way_while_running_or_across_a_boot() {
             validators = {{ count = 20, stake = 'equal' }}
             blocks.size = '20kB'
             protocol.direct = false
+            allow = {{ refused = 2, unjudged = 2 }}
             fault = [
                 {{ kind = 'clock', step_ms = {step_ms}, pick = 'nodes:3,4', from_slot = 8, until_slot = 18 }},
                 {{ kind = 'crash', pick = 'nodes:4', from_slot = 9, until_slot = 10 }},
@@ -324,10 +326,15 @@ fn the_promises_hold_when_consensus_opens_a_hundred_slots_a_second_and_halts() {
 
 #[test]
 fn a_node_that_opens_a_slot_late_is_timed_from_its_opening_and_still_held_to_the_promise() {
-    let mut record =
-        simulate("slots = 3\nconsensus.open_spread_ms = 2500\nvalidators.count = 4", 1);
+    let mut record = simulate(
+        "slots = 3\nconsensus.open_spread_ms = 2500\nvalidators.count = 4\nallow.unjudged = 3",
+        1,
+    );
     assert!(check(&record).passed());
     let entries = record.parts.iter_mut().map(|part| &mut part.entries);
     entries.for_each(|it| it.retain(|entry| !matches!(entry.event, RecordEvent::OpenSlot { .. })));
-    assert!(!check(&record).passed(), "without its openings, the record shows late nodes");
+    assert!(
+        !check(&record).promises.timeliness,
+        "without its openings, the record shows late nodes"
+    );
 }

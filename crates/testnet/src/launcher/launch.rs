@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kestrel_scenario::record::{Mode, Record, Recorder};
+use kestrel_scenario::record::{Mode, Record, RecordEvent, Recorder};
 use kestrel_scenario::scenario::FaultKind;
 use kestrel_scenario::script::Script;
 use kestrel_scenario::time::{MILLI, Micros};
@@ -23,7 +23,7 @@ use super::progress::Progress;
 use super::record_writer::{Finished, RecordSender, RecordWriter};
 use super::run::Run;
 use super::supervisor::NodeSupervisor;
-use super::{ClusterError, Options, devnet, machine};
+use super::{ClusterError, Options, Share, devnet, disk_rate, machine};
 use crate::process::cores;
 use crate::scratch::Scratch;
 
@@ -68,6 +68,9 @@ pub fn launch(script: Arc<Script>, options: &Options) -> Result<Cluster, Cluster
     if script.scenario.validators.votes_per_second.is_some() {
         return Err(ClusterError::OnlySimulated("validators.votes_per_second"));
     }
+    if script.scenario.machines.is_some() {
+        return Err(ClusterError::OnlySimulated("machines"));
+    }
     if script.faults.iter().any(|it| it.kind == FaultKind::Greedy {}) {
         return Err(ClusterError::OnlySimulated("greedy"));
     }
@@ -75,9 +78,37 @@ pub fn launch(script: Arc<Script>, options: &Options) -> Result<Cluster, Cluster
     if injected.any(|it| matches!(it.kind, FaultKind::Slow { sync_ms: Some(_), .. })) {
         return Err(ClusterError::OnlySimulated("sync_ms"));
     }
-    let Some(share) = &options.share else { return launch_alone(&script, options) };
+    let host = options.share.as_ref().map_or(0, |share| share.index);
+    let rate = try_disk(&script, options, host)?;
+    let cluster = match &options.share {
+        Some(share) => launch_share(&script, options, share)?,
+        None => launch_alone(&script, options)?,
+    };
+    if let Some((bytes_per_second, node)) = rate.zip(script.world.nodes_on(host).next()) {
+        cluster.run.note(node, RecordEvent::DiskRate { bytes_per_second });
+    }
+    Ok(cluster)
+}
+
+/// Measures the disk, unless the host rejoins a run that has begun.
+fn try_disk(script: &Script, options: &Options, host: usize) -> io::Result<Option<u64>> {
+    if options.share.as_ref().is_some_and(|it| Clock::new(it.genesis_unix_ms).now() >= 0) {
+        return Ok(None);
+    }
+    let in_data = |error: io::Error| in_folder(&options.data, &error);
+    std::fs::create_dir_all(&options.data).map_err(in_data)?;
+    // A disk that is too small is named as such when the run's folder is made.
+    Ok(disk_rate::measure(&options.data, script.stored_bytes_per_second(host)).unwrap_or(None))
+}
+
+/// Launches one host's part of a run whose genesis is given.
+fn launch_share(
+    script: &Arc<Script>,
+    options: &Options,
+    share: &Share,
+) -> Result<Cluster, ClusterError> {
     let addresses = Addresses::resolve(&share.hosts)?;
-    let mut cluster = Cluster::prepare(&script, options, &addresses, share.genesis_unix_ms)?;
+    let mut cluster = Cluster::prepare(script, options, &addresses, share.genesis_unix_ms)?;
     // A node that cannot start is noted in the record, and the run goes on with the others.
     match cluster.start() {
         Err(ClusterError::Io(error)) => say!("{error}"),

@@ -21,6 +21,7 @@ mod child;
 mod clock;
 mod consensus;
 mod devnet;
+mod disk_rate;
 mod disks;
 mod launch;
 mod machine;

@@ -107,6 +107,9 @@ impl NodeProcess {
         let note = serde_json::from_str(&self.notes.next_line().await.ok()??).ok()?;
         match &note {
             ChildMessage::Listening => {}
+            ChildMessage::Signed(slot) => {
+                self.run.note(self.node, RecordEvent::Signed { slot: *slot })
+            }
             ChildMessage::Cheated(slot) => {
                 self.run.note(self.node, RecordEvent::Cheated { slot: *slot })
             }

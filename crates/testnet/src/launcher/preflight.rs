@@ -40,7 +40,6 @@ impl Resources {
     /// What `host`'s share of the script needs.
     pub fn needed(script: &Script, host: usize) -> Self {
         let nodes = script.world.nodes_on(host).count() as u64;
-        let stored = script.slots.iter().map(|slot| (slot.len * slot.versions.len()) as u64);
         let largest = script.slots.iter().map(|slot| slot.len as u64).max().unwrap_or(0);
         let lost_disks = (script.faults.iter())
             .filter(|fault| fault.kind.loses_data() && fault.external_margin.is_none())
@@ -48,7 +47,7 @@ impl Resources {
             .filter(|&&node| script.world.host_of(node) == host);
         let disks = nodes + lost_disks.count() as u64;
         Self {
-            disk_bytes: disks * (NODE_DISK_BYTES + stored.sum::<u64>() * 21 / 20),
+            disk_bytes: disks * (NODE_DISK_BYTES + script.stored_bytes()),
             memory_bytes: nodes * (NODE_MEMORY_BYTES + BLOCKS_IN_MEMORY * largest),
             open_files: nodes * FILES_PER_NODE + FILES_BESIDES,
         }

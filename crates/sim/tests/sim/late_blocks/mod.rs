@@ -1,4 +1,4 @@
-//! Scenarios in which blocks have been late. The files and their seeds do not change.
+//! Scenarios in which blocks have been late. The faults and seeds of the files do not change.
 
 use kestrel_check::check;
 use kestrel_scenario::scenario::Scenario;

@@ -7,6 +7,7 @@
 mod disk;
 mod link_hook;
 mod medium;
+mod signer;
 mod throttle;
 
 use std::io::Write;
@@ -26,6 +27,7 @@ use tokio::sync::mpsc;
 
 use self::link_hook::LinkHook;
 use self::medium::Shared;
+use self::signer::WatchedKey;
 use super::clock::Clock;
 use crate::process;
 use crate::process::cores;
@@ -43,6 +45,8 @@ type Failure = Box<dyn std::error::Error + Send + Sync>;
 pub(super) enum ChildMessage {
     /// The API is open.
     Listening,
+    /// The node has signed the first set of its block in this slot.
+    Signed(Slot),
     /// The node has sent the last shred of its cheat in this slot.
     Cheated(Slot),
     /// The process's counters, in answer to SIGUSR1.
@@ -77,9 +81,10 @@ pub fn run(folder: &Path, node: usize) -> Result<(), Failure> {
 
     let (notes, to_print) = mpsc::unbounded_channel();
     let skew_ms = script.world.nodes[node].clock_skew / MILLI;
-    let link_hook = LinkHook::new(&script, &cluster, node, clock.now(), notes);
+    let link_hook = LinkHook::new(&script, &cluster, node, clock.now(), notes.clone());
     let network = link_hook.as_ref().map(LinkHook::shared);
     let mut config = Config::new(cluster, script.test_key(node), layout.data(node));
+    config.signer = Some(Arc::new(WatchedKey { key: script.test_key(node), notes }));
     config.hook = link_hook.map(|it| Box::new(it) as _);
     config.shards = script.scenario.validators.shards.and_then(kestrel_protocol::Width::new);
     config.max_datagram_bytes = script.scenario.network.datagram_bytes();
@@ -121,7 +126,7 @@ fn crowded_turn(script: &Script, node: usize) -> Duration {
     Duration::from_millis((further * TURN_MS_PER_NODE / cores()).min(LONGEST_TURN_MS) as u64)
 }
 
-/// Prints messages for the launcher. `notes` receives at most one message for each slot of the
+/// Prints messages for the launcher. `notes` receives at most two messages for each slot of the
 /// script.
 async fn inform(
     (index, node): (usize, &Node),
