@@ -30,6 +30,9 @@ pub enum Event {
     /// The leader of a slot has signed two versions. A [weak](EquivocationProof::is_weak) proof may be followed by one
     /// that is not.
     Equivocation(EquivocationProof),
+    /// Two versions that one key has signed have both been delivered, and that key is not known to have led their slot. If the
+    /// node learns that it did, `Equivocation` follows.
+    UnconfirmedProof(EquivocationProof),
     /// The validator's key is to sign this, and the answer goes to [`handle_signature`](super::Standalone::handle_signature).
     Sign(SignRequest),
     /// How this node sent the first wave of its block. `Sent` follows at once.

@@ -11,8 +11,10 @@ use kestrel_link::rate_limiter::RateLimiter;
 use kestrel_link::time::{Time, ms};
 use kestrel_link::wire::message::{Message, PROOF_SLOTS_PER_MESSAGE, Request};
 use kestrel_link::wire::shown::SHOWN_PER_MESSAGE;
-use kestrel_shred::{EquivocationProof, Half, PublicKey, Shred, Slot};
+use kestrel_shred::{EquivocationProof, Half, PublicKey, Shred, SignedHeader, Slot};
 
+use super::delivered::Delivered;
+use super::event::Event;
 use super::witnesses::Witnesses;
 use crate::evidence::ration::Ration;
 use crate::evidence::spread::{PROOFS_PER_STATUS, push, show_headers};
@@ -39,6 +41,9 @@ struct Reported {
 #[derive(Default)]
 pub(super) struct RecentEvidence {
     witnesses: Witnesses,
+    delivered: Delivered,
+    /// The latest [`MAX_STALE_PROOFS`] that delivered blocks have made, and whose signers are not known to have led.
+    unconfirmed: VecDeque<EquivocationProof>,
     ration: Ration,
     /// The best proof of each slot.
     proofs: BTreeMap<Slot, Reported>,
@@ -69,6 +74,36 @@ impl RecentEvidence {
     pub(super) fn witness(&mut self, link: &mut Link, shred: Shred) -> Option<EquivocationProof> {
         let is_shown = !is_long_over(&link.env, shred.signed_header().slot);
         self.compare_or_keep(link, shred, is_shown)
+    }
+
+    /// Takes a shred of the last set of a block that the client has been given, and returns what is to be reported if it has
+    /// been given another version.
+    pub(super) fn note_delivery(&mut self, link: &mut Link, end: Shred) -> Option<Event> {
+        let Some(rival) = self.delivered.rival_of(end.signed_header()).cloned() else {
+            self.delivered.keep(end);
+            return None;
+        };
+        let proof = EquivocationProof::new(rival, end)?;
+        if link.env.signer(proof.slot()) == Ok(proof.signer()) {
+            return self.is_news(&proof).then(|| Event::Equivocation(self.adopt(link, proof)));
+        }
+        let accused = |it: &EquivocationProof| (it.slot(), it.signer());
+        self.unconfirmed.iter().all(|it| accused(it) != accused(&proof)).then(|| {
+            self.unconfirmed.truncate(MAX_STALE_PROOFS - 1);
+            self.unconfirmed.push_front(proof.clone());
+            Event::UnconfirmedProof(proof)
+        })
+    }
+
+    /// The next proof to be reported again, since its signer is now known to have led.
+    pub(super) fn next_confirmed(&mut self, link: &mut Link) -> Option<EquivocationProof> {
+        loop {
+            let has_led = |it: &EquivocationProof| link.env.signer(it.slot()) == Ok(it.signer());
+            let proof = self.unconfirmed.remove(self.unconfirmed.iter().position(has_led)?)?;
+            if self.is_news(&proof) {
+                return Some(self.adopt(link, proof));
+            }
+        }
     }
 
     fn compare_or_keep(
@@ -107,7 +142,7 @@ impl RecentEvidence {
                 return is_kept.then(|| self.compare_or_keep(link, shred, true))?;
             }
             Stray::Headers(headers) => {
-                let rival = headers.iter().find_map(|it| self.witnesses.rival_of(it))?;
+                let rival = headers.iter().find_map(|it| self.rival_of(it))?;
                 server.send_evidence(&link.env, &mut link.out, from, rival.clone());
                 return None;
             }
@@ -120,8 +155,12 @@ impl RecentEvidence {
         is_sound.then(|| self.adopt(link, proof))
     }
 
+    fn rival_of(&self, header: &SignedHeader) -> Option<&Shred> {
+        self.witnesses.rival_of(header).or_else(|| self.delivered.rival_of(header))
+    }
+
     fn proof_with(&self, half: Half) -> Option<EquivocationProof> {
-        EquivocationProof::from_halves(self.witnesses.rival_of(half.header())?.clone().into(), half)
+        EquivocationProof::from_halves(self.rival_of(half.header())?.clone().into(), half)
     }
 
     fn wants(&self, env: &Env, proof: &EquivocationProof) -> bool {

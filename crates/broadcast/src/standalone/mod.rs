@@ -1,6 +1,7 @@
 //! A node with no ledger: the link, the broadcast, and the latest blocks in memory.
 
 mod budget;
+mod delivered;
 mod event;
 mod evidence;
 mod memory;
@@ -25,7 +26,8 @@ use kestrel_link::wire::nonce::Nonce;
 use kestrel_link::wire::vote::Topic;
 use kestrel_link::{Identity, Link};
 use kestrel_shred::{
-    BlockInfo, BlockRef, EquivocationProof, PublicKey, Set, SignRequest, Slot, VerifiedHeader,
+    BlockInfo, BlockRef, EquivocationProof, PublicKey, Set, Shred, SignRequest, Slot,
+    VerifiedHeader,
 };
 
 use self::budget::Budget;
@@ -462,12 +464,22 @@ impl Standalone {
                 self.overdue.truncate(MAX_FETCHES - 1);
                 self.overdue.push_front(parent);
             }
+            self.compare_delivered(block);
         }
         self.evicted.retain(|&it| it != block);
         self.cancel(block);
         self.broadcast.have(&self.link, info);
         self.broadcast.show(&mut self.link, block);
         self.evicted.extend(std::iter::from_fn(|| self.memory.evict()));
+    }
+
+    fn compare_delivered(&mut self, block: BlockRef) {
+        let ends_block = |it: &&Shred| it.signed_header().block() == Some(block);
+        let end = self.broadcast.witnesses(block.slot).find(ends_block).cloned();
+        match end.and_then(|it| self.evidence.note_delivery(&mut self.link, it)) {
+            Some(Event::Equivocation(proof)) => self.report(Some(proof)),
+            other => self.events.extend(other),
+        }
     }
 
     /// Has the broadcast start afresh on the sets of `slot` that it has given out, and that are no longer here.
@@ -481,6 +493,9 @@ impl Standalone {
     }
 
     fn sweep(&mut self, now: Time) {
+        while let proof @ Some(_) = self.evidence.next_confirmed(&mut self.link) {
+            self.report(proof);
+        }
         self.evidence.sweep(&mut self.link);
         self.evidence.poll(&mut self.link, &mut self.agreement);
         self.agreement.sweep(now);

@@ -268,3 +268,46 @@ fn versions_of_an_old_slot_are_reported_if_they_come_within_15_s_of_each_other()
         assert_eq!(reports(&net, &versions), [reported; 3], "{apart} ms apart");
     }
 }
+
+/// Has node 1 deliver a version that only node 2's client has.
+fn fetch(net: &mut Net, sets: &[CodedSet]) {
+    let block = sets.last().unwrap().header().block().unwrap();
+    net.nodes[2].store.0 = sets.iter().map(CodedSet::set).collect();
+    net.nodes[1].core.fetch(net.now, block).unwrap();
+    net.run(10_000);
+    assert_eq!(net.nodes[1].deliveries(block).len(), 1);
+}
+
+// Bug 1496.
+#[test]
+fn two_versions_that_a_node_has_delivered_are_reported_however_far_apart() {
+    for schedule in [ScheduleKind::Clock, ScheduleKind::Consensus] {
+        let mut net = cluster(schedule, true, 1);
+        let versions = versions(&net, 0, [2, 1]);
+        if schedule == ScheduleKind::Consensus {
+            HONEST.into_iter().for_each(|node| open(&mut net, node, 0));
+        }
+        for sets in &versions {
+            net.run(600_000);
+            fetch(&mut net, sets);
+        }
+        assert_eq!(reports(&net, &versions), [1; 3], "{schedule:?}");
+    }
+}
+
+// Bug 1496.
+#[test]
+fn two_delivered_versions_of_a_slot_whose_leader_is_unknown_are_reported_and_later_confirmed() {
+    let mut net = cluster(ScheduleKind::Consensus, false, 1);
+    let versions = versions(&net, 7, [1, 1]);
+    for sets in &versions {
+        fetch(&mut net, sets);
+        net.run(60_000);
+    }
+    let unconfirmed =
+        net.nodes[1].events.iter().filter(|it| matches!(it, Event::UnconfirmedProof(_)));
+    assert_eq!((unconfirmed.count(), reports(&net, &versions)), (1, [0; 3]));
+    HONEST.into_iter().for_each(|node| open(&mut net, node, 7));
+    net.run(1000);
+    assert_eq!(reports(&net, &versions), [1; 3]);
+}

@@ -24,6 +24,9 @@ impl<H: Host> Core<H> {
             }
             StandaloneEvent::Invalid(slot) => self.handle_event(Event::Invalid(slot)),
             StandaloneEvent::Equivocation(proof) => self.handle_event(Event::Equivocation(proof)),
+            StandaloneEvent::UnconfirmedProof(proof) => {
+                self.handle_event(Event::UnconfirmedProof(proof))
+            }
             StandaloneEvent::Sign(request) => self.sign(request),
             StandaloneEvent::FirstWave(wave) => self.handle_event(Event::FirstWave(wave)),
             StandaloneEvent::Sent(block) => {
