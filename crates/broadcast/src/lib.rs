@@ -44,7 +44,7 @@ pub use broadcast::{Broadcast, Stepping};
 pub use in_order::InOrder;
 pub use ingest::assembly::Regather;
 pub use kestrel_plane::steering::class_of;
-pub use kestrel_plane::{Delivery, Received, Remote, Reports, tree};
+pub use kestrel_plane::{Backlog, Delivery, Received, Remote, Reports, tree};
 pub use output::{Output, Stray};
 pub use relay::forward::for_a_leaf;
 pub use standalone::Standalone;

@@ -9,6 +9,7 @@
 //! | `shard` | the state machine |
 //! | `seam`, `view` | what passes between it and the core |
 //! | `steering`, `remote` | which of several shards has a set, and a shard that runs apart from the core |
+//! | `backlog`, `overflow` | what waits for such a shard, and the evidence that it never drops |
 //! | `router` | the one interface that says who is owed a shred |
 //! | `tree`, `relay` | who relays which shred to whom under a relay map, and sending it on |
 //! | `stripes` | both of those where there are no relay maps |
@@ -22,7 +23,9 @@
 #![allow(missing_docs, reason = "most items are public only for the core")]
 
 mod answers;
+mod backlog;
 pub mod leading;
+mod overflow;
 mod parked;
 mod partial_set;
 pub mod relay;
@@ -39,6 +42,7 @@ mod unvetted;
 mod view;
 
 pub use answers::{Claim, Received};
+pub use backlog::Backlog;
 pub use remote::{Delivery, MOST_LATENESS, Remote, Reports};
 pub use router::Notice;
 pub use seam::{

@@ -1,7 +1,7 @@
 //! A shard that runs apart from the core, as on another thread. It is given [`Delivery`]s, and gives back [`Reports`].
 //!
-//! No report of a set is ever dropped. Packets for the core have a bounded room, and are dropped and counted beyond it.
-//! If the core falls far behind all the same, the shard is [held up](Remote::is_held_up), and leaves its socket to overflow.
+//! No report of a set is ever dropped. Packets for the core have a bounded room, and are dropped and counted beyond it, but for the
+//! [first shred of each set](crate::overflow). If the core falls far behind all the same, the shard is [held up](Remote::is_held_up), and leaves its socket to overflow.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -16,10 +16,11 @@ use kestrel_link::io::port::Port;
 use kestrel_link::io::shard_port::{LinkView, ShardPort, Tally};
 use kestrel_link::time::{Time, ms};
 use kestrel_link::wire::datagram::Datagram;
-use kestrel_link::wire::packet::{Body, Route};
+use kestrel_link::wire::packet::{Body, MAX_DATAGRAM_BYTES, Route};
 use kestrel_link::{Link, SWEEP_PERIOD};
 
 use crate::leading::{Ticket, Uncoded};
+use crate::overflow::Overflow;
 use crate::seam::{Core, Handover, Order, Report};
 use crate::shard::Shard;
 
@@ -29,13 +30,17 @@ pub const MOST_LATENESS: Duration = ms(25);
 /// The progress of sets and the counters are reported at most this often. Statuses and repair go by tens of milliseconds.
 const PROGRESS_PERIOD: Duration = ms(3);
 
-/// A packet is dropped while this many wait for the core. Evidence has room that nothing else can take.
+/// A packet is dropped while this many wait for the core. A jumbo one counts as several. Evidence has room that nothing else can take.
 const ROOM_FOR_FOLLOWERS_AND_OLD_SLOTS: usize = 512;
 const ROOM_FOR_RECORDINGS: usize = 2048;
 const ROOM_FOR_PACKETS: usize = 4096;
 const ROOM_FOR_EVIDENCE: usize = 8192;
 
-/// A shard is held up while its unheard reports take about this much memory. Each but a rebuilt set counts as a packet.
+/// A shard is held up while this many first shreds wait beyond those rooms. It drops them only if its last read brings that many.
+const OVERFLOW_TO_HOLD_UP: usize = 256;
+const MOST_OVERFLOW: usize = 8192;
+
+/// It is also held up while its unheard reports take about this much memory. Most count as a packet.
 const MOST_UNHEARD_BYTES: usize = 32 << 20;
 const BYTES_OF_A_REPORT: usize = 1500;
 
@@ -68,6 +73,7 @@ impl Delivery {
 #[derive(Default)]
 struct Unheard {
     packets: AtomicUsize,
+    overflow: AtomicUsize,
     bytes: AtomicUsize,
 }
 
@@ -75,12 +81,14 @@ struct Unheard {
 struct Share {
     of: Arc<Unheard>,
     packets: usize,
+    overflow: usize,
     bytes: usize,
 }
 
 impl Drop for Share {
     fn drop(&mut self) {
         self.of.packets.fetch_sub(self.packets, Relaxed);
+        self.of.overflow.fetch_sub(self.overflow, Relaxed);
         self.of.bytes.fetch_sub(self.bytes, Relaxed);
     }
 }
@@ -111,8 +119,10 @@ struct End {
     env: Env,
     port: ShardPort,
     reports: Vec<Report>,
-    /// The packets among those.
+    /// The packets among those that have had room, and the others.
     packets: usize,
+    overflow: usize,
+    first_shreds: Overflow,
     unheard: Arc<Unheard>,
 }
 
@@ -121,12 +131,26 @@ impl End {
         self.packets + self.unheard.packets.load(Relaxed)
     }
 
+    fn waiting_overflow(&self) -> usize {
+        self.overflow + self.unheard.overflow.load(Relaxed)
+    }
+
+    fn is_from_follower(&self, came: &Handover) -> bool {
+        self.port.authenticator().precedence(came.from) < Precedence::Greeted
+    }
+
+    /// Whether a packet that has no room is evidence that no other brings.
+    fn overflows(&mut self, came: &Handover) -> bool {
+        let Body::Shred(_, shred) = &came.packet.body else { return false };
+        !self.is_from_follower(came)
+            && self.waiting_overflow() < MOST_OVERFLOW
+            && self.first_shreds.admit(self.env.now, came.from, shred.signed_header())
+    }
+
     fn has_room_for(&self, came: &Handover) -> bool {
         let is_over = |slot| self.env.now >= self.env.schedule().live(slot).end;
         let room = match &came.packet.body {
-            _ if self.port.authenticator().precedence(came.from) < Precedence::Greeted => {
-                ROOM_FOR_FOLLOWERS_AND_OLD_SLOTS
-            }
+            _ if self.is_from_follower(came) => ROOM_FOR_FOLLOWERS_AND_OLD_SLOTS,
             Body::Shred(Route::Evidence, _) => ROOM_FOR_EVIDENCE,
             Body::Shred(route, shred)
                 if !route.is_repair() && is_over(shred.signed_header().slot) =>
@@ -137,6 +161,11 @@ impl End {
         };
         self.waiting_packets() < room
     }
+}
+
+/// How many places of a room a packet or a datagram of so many bytes takes.
+pub(crate) fn places(len: usize) -> usize {
+    len.div_ceil(MAX_DATAGRAM_BYTES).max(1)
 }
 
 impl Core for End {
@@ -150,10 +179,13 @@ impl Core for End {
 
     fn hear(&mut self, report: Report) {
         if let Report::Referred(_, came) = &report {
-            if !self.has_room_for(came) {
+            if self.has_room_for(came) {
+                self.packets += places(came.packet.wire_len());
+            } else if self.overflows(came) {
+                self.overflow += 1;
+            } else {
                 return self.port.count_many(Counter::PacketQueueFull, came.is_counted.into());
             }
-            self.packets += 1;
         }
         self.reports.push(report);
     }
@@ -186,7 +218,8 @@ impl Remote {
     pub fn new(shard: Shard, link: &mut Link, sends_itself: bool) -> Self {
         let (port, env) = (ShardPort::new(link, sends_itself), link.env.clone());
         let (progress_at, sweep_at) = (env.now, env.now + SWEEP_PERIOD);
-        let end = End { env, port, reports: Vec::new(), packets: 0, unheard: Arc::default() };
+        let (reports, packets, overflow, first_shreds, unheard) = Default::default();
+        let end = End { env, port, reports, packets, overflow, first_shreds, unheard };
         Self { shard, end, progress_period: PROGRESS_PERIOD, progress_at, sweep_at }
     }
 
@@ -202,6 +235,10 @@ impl Remote {
 
     /// Whether it should be given no datagrams for now.
     pub fn is_held_up(&self) -> bool {
+        self.is_full() || self.end.waiting_overflow() >= OVERFLOW_TO_HOLD_UP
+    }
+
+    fn is_full(&self) -> bool {
         self.end.unheard.bytes.load(Relaxed) > MOST_UNHEARD_BYTES
     }
 
@@ -212,7 +249,7 @@ impl Remote {
     /// Takes what the core has sent. Each is carried out in full before the next.
     pub fn take(&mut self, now: Time, delivery: Delivery) {
         self.advance_to(now);
-        let (is_held_up, Self { shard, end, .. }) = (self.is_held_up(), self);
+        let (is_full, Self { shard, end, .. }) = (self.is_full(), self);
         match delivery {
             Delivery::Link(view) => {
                 let (now, made_at) = (end.env.now, view.made_at());
@@ -221,7 +258,7 @@ impl Remote {
             }
             Delivery::Order(order) => shard.run(end, |turn| turn.obey(order)),
             Delivery::Code(ticket, bytes) => end.hear(Report::Coded(ticket, bytes.encode().into())),
-            _ if is_held_up => end.port.count(Counter::PacketQueueFull),
+            _ if is_full => end.port.count(Counter::PacketQueueFull),
             Delivery::Datagram(bytes) => shard.run(end, |turn| turn.receive_datagrams(&[&bytes])),
             Delivery::Parsed(datagram) => shard.run(end, |turn| turn.receive(datagram)),
         }
@@ -265,6 +302,7 @@ impl Remote {
         if now >= self.sweep_at {
             self.sweep_at = now + SWEEP_PERIOD;
             shard.run(end, |turn| turn.sweep());
+            end.first_shreds.sweep(now);
         }
         let is_due =
             now >= self.progress_at && (shard.has_progress() || end.port.tally().is_some());
@@ -288,19 +326,23 @@ impl Remote {
     }
 
     fn take_reports(&mut self) -> Reports {
-        let End { port, reports, packets, unheard, .. } = &mut self.end;
+        let End { port, reports, packets, overflow, unheard, .. } = &mut self.end;
         let (reports, tally) = (std::mem::take(reports), port.take_tally());
         let size = |report: &Report| match report {
             Report::Rebuilt { coded, .. } => BYTES_OF_A_REPORT + 2 * coded.header().len as usize,
+            Report::Referred(_, came) => BYTES_OF_A_REPORT * places(came.packet.wire_len()),
+            Report::Lent(_, Some(shreds)) => BYTES_OF_A_REPORT * (1 + shreds.len()),
             Report::Progress(_) => size_of::<Report>(),
             _ => BYTES_OF_A_REPORT,
         };
         let of_tally = tally.as_ref().map_or(0, |it| BYTES_OF_A_REPORT * (1 + it.errands()));
         let (packets, bytes) =
             (std::mem::take(packets), reports.iter().map(size).sum::<usize>() + of_tally);
+        let overflow = std::mem::take(overflow);
         unheard.packets.fetch_add(packets, Relaxed);
+        unheard.overflow.fetch_add(overflow, Relaxed);
         unheard.bytes.fetch_add(bytes, Relaxed);
-        Reports { reports, tally, _share: Share { of: unheard.clone(), packets, bytes } }
+        Reports { reports, tally, _share: Share { of: unheard.clone(), packets, overflow, bytes } }
     }
 
     /// Gives `send` the datagrams for all that it has sent since the last call.

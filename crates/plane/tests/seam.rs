@@ -8,11 +8,16 @@ use kestrel_link::cluster::{Cluster, ValidatorFile};
 use kestrel_link::io::compute::Uncached;
 use kestrel_link::io::env::Env;
 use kestrel_link::io::port::Port;
-use kestrel_link::time::Time;
-use kestrel_link::wire::packet::{Body, Route};
+use kestrel_link::io::shard_port::LinkView;
+use kestrel_link::paths::sizes::GREATEST_SIZE;
+use kestrel_link::time::{Time, ms};
+use kestrel_link::wire::class::Width;
+use kestrel_link::wire::packet::{Body, MAX_DATAGRAM_BYTES, Packet, Route};
 use kestrel_link::{Identity, Link};
 use kestrel_plane::relay::maps::KnownMaps;
-use kestrel_plane::{Claim, Core, Order, Referral, Report, SetKey, Shard, View};
+use kestrel_plane::{
+    Backlog, Claim, Core, Delivery, Handover, Order, Referral, Remote, Report, SetKey, Shard, View,
+};
 use kestrel_shred::{ClusterId, CodedSet, PerLane, SecretKey, Shredder, Slot};
 
 const GENESIS_MS: u64 = 1_700_000_000_000;
@@ -193,4 +198,75 @@ fn only_expected_answers_are_used_without_the_core_which_hears_their_sum() {
     // Late answers do not bring back a set that has been stored and forgotten.
     rig.core.orders.push_back(Order::Forget(set.header().slot));
     assert!(matches!(rig.send_by(Route::Repair, &set, 128..129)[..], [Report::Referred(..)]));
+}
+
+// Bug 2644.
+#[test]
+fn a_burst_of_old_sets_holds_up_a_shard_until_the_core_hears_and_a_flood_of_them_does_not() {
+    let Rig { leader, shard, mut core, .. } = Rig::new();
+    let (cluster, now) = (&leader.env.cluster, leader.env.now + ms(3_600_000));
+    let mut remote = Remote::new(shard, &mut core.link, false);
+    let mut sent_until_held_up = |slots: std::ops::Range<u64>| {
+        let count = slots.into_iter().position(|slot| {
+            let rule = cluster.settings().coding;
+            let set = Shredder::new(cluster.id(), key(0), rule, Slot(slot), None).sets(b"").next();
+            let body = Body::Shred(Route::LATER_WAVE, set.unwrap().shred(0).into());
+            let datagram = leader.authenticator().seal(ValidatorIndex(1), body).to_bytes();
+            remote.receive_datagrams(now, &[&datagram]);
+            remote.is_held_up()
+        });
+        let heard = remote.report_all(now).unwrap().open(&mut core.link).len();
+        assert!(!remote.is_held_up());
+        (count.map(|it| it + 1), heard)
+    };
+    for round in 0..8 {
+        assert_eq!(sent_until_held_up(round * 1000..9000), (Some(768), 768));
+    }
+    assert_eq!(sent_until_held_up(0..2000), (None, 513));
+}
+
+fn handover(rig: &Rig, is_counted: bool) -> Handover {
+    let body = Body::Shred(Route::LATER_WAVE, rig.set(1).shred(0).into());
+    let datagram = rig.leader.authenticator().seal(ValidatorIndex(1), body);
+    let packet: Packet = datagram.into_packets().next().unwrap();
+    Handover { from: ValidatorIndex(0), packet, is_counted }
+}
+
+// Bug 3409.
+#[test]
+fn every_kind_of_packet_that_waits_for_a_shard_takes_of_one_room_by_its_length() {
+    let rig = Rig::new();
+    let (came, shred) = (handover(&rig, true), rig.set(1).shred(0));
+    let kept = |delivery: &dyn Fn() -> Delivery| {
+        let mut backlog = Backlog::new(Width::MAX);
+        (0..20_000).for_each(|_| backlog.push(delivery()));
+        assert!(!backlog.is_full());
+        (backlog.take().len(), backlog.take_dropped())
+    };
+    assert_eq!(kept(&|| Delivery::Order(Order::Handle(came.clone()))), (8192, 20_000 - 8192));
+    let take = || Delivery::Order(Order::Take(came.clone(), Route::Push, shred.clone()));
+    assert_eq!(kept(&take).0, 8192);
+    let jumbos = kept(&|| Delivery::Datagram(vec![0; GREATEST_SIZE])).0;
+    assert!((1000..=8192 * MAX_DATAGRAM_BYTES / GREATEST_SIZE).contains(&jumbos), "{jumbos}");
+    let set_free = handover(&rig, false);
+    assert_eq!(kept(&|| Delivery::Order(Order::Handle(set_free.clone()))), (16_384, 0));
+}
+
+// Bug 3482.
+#[test]
+fn only_the_latest_views_wait_for_a_shard_and_no_order_is_dropped() {
+    let (mut rig, mut backlog, mut slots) = (Rig::new(), Backlog::new(Width::MAX), 0);
+    while !backlog.is_full() {
+        slots += 1;
+        rig.core.link.env.now = rig.core.link.env.now + ms(1);
+        backlog.push(Delivery::Order(Order::Forget(Slot(slots))));
+        backlog.push(Delivery::Link(LinkView::of(&rig.core.link).into()));
+        backlog.push(Delivery::Order(Order::View(rig.view.clone())));
+    }
+    let all = backlog.take();
+    let [Delivery::Link(link), Delivery::Order(Order::View(_)), orders @ ..] = &all[..] else {
+        panic!("the views do not come first")
+    };
+    assert_eq!((link.made_at(), orders.len() as u64), (rig.core.link.env.now, slots));
+    assert!(backlog.is_empty() && !backlog.is_full());
 }

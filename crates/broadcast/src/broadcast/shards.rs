@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kestrel_link::Link;
+use kestrel_link::io::counters::Counter;
 use kestrel_link::io::env::Env;
 use kestrel_link::io::port::Port;
 use kestrel_link::io::shard_port::LinkView;
@@ -14,7 +15,7 @@ use kestrel_link::wire::class::{Class, Width};
 use kestrel_link::wire::datagram::Datagram;
 use kestrel_plane::leading::{Ticket, Uncoded};
 use kestrel_plane::steering::Addressee;
-use kestrel_plane::{Core, Delivery, Order, Remote, Report, Reports, Shard, Turn, View};
+use kestrel_plane::{Backlog, Core, Delivery, Order, Remote, Report, Reports, Shard, Turn, View};
 
 use crate::broadcast::Broadcast;
 use crate::held::Held;
@@ -29,8 +30,8 @@ pub(super) struct Apart {
     width: Width,
     /// The latest that they were given.
     link_view: LinkView,
-    /// By shard. The driver drains them after each batch of inputs, which bounds them.
-    queues: Vec<Vec<Delivery>>,
+    /// By shard. The driver drains them after each batch of inputs.
+    queues: Vec<Backlog>,
 }
 
 impl Apart {
@@ -114,7 +115,7 @@ impl Broadcast {
         self.give_orders(link);
         link.env.width = width;
         link.out.lines.set_width(width);
-        let queues = std::iter::repeat_with(Vec::new).take(width.get()).collect();
+        let queues = std::iter::repeat_with(|| Backlog::new(width)).take(width.get()).collect();
         self.apart = Some(Apart { width, link_view: LinkView::of(link), queues }.into());
         let shards =
             self.shard.as_mut().expect("no turn is under way").split(&link.env.cluster, width);
@@ -155,7 +156,8 @@ impl Broadcast {
             self.give_orders(link);
             let queues = self.apart.iter_mut().flat_map(|it| &mut it.queues).enumerate();
             for (nth, queue) in queues.filter(|(_, queue)| !queue.is_empty()) {
-                deliver(nth, std::mem::take(queue));
+                link.out.count_many(Counter::PacketQueueFull, queue.take_dropped());
+                deliver(nth, queue.take());
             }
         }
     }

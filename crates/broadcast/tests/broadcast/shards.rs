@@ -200,3 +200,21 @@ fn a_full_queue_drops_and_counts_packets_and_leaves_room_for_evidence() {
     assert_eq!(scene.count(Counter::PacketQueueFull), 5000 - 2048);
     assert!(scene.blames_the_leader());
 }
+
+// Bug 2644.
+#[test]
+fn a_burst_of_old_slots_sets_reaches_the_core_although_their_other_shreds_are_dropped() {
+    const SLOTS: u64 = 1000;
+    let (file, shards) = (ValidatorFile { slot_ms: 50, ..file_of(3) }, four_shards());
+    let mut net = Net::with_shards(file, Some(Stepping { delay: ms(5), ..shards }));
+    net.nodes.iter_mut().for_each(|it| it.linked = false);
+    net.run_to_slot(2 * SLOTS);
+    for slot in 0..SLOTS {
+        let set = net.shred(slot, None, &bytes(5000, slot)).remove(0);
+        (0..5)
+            .for_each(|it| net.inject(2, 1, Body::Shred(Route::LATER_WAVE, set.shred(it).into())));
+    }
+    net.run(1000);
+    assert!(net.nodes[1].count(Counter::PacketQueueFull) > 0);
+    assert_eq!(net.nodes[1].disk.recovered().witnessed.len() as u64, SLOTS);
+}

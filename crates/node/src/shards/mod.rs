@@ -14,12 +14,12 @@ mod trays;
 
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use crossbeam_channel::{Receiver, Sender};
-use kestrel_protocol::{Counter, Counters, Delivery, Remote, Reports, Time, Width};
+use crossbeam_channel::{Receiver, Select, Sender};
+use kestrel_protocol::{Backlog, Counter, Counters, Delivery, Remote, Reports, Time, Width};
 
 pub use self::demand::usual_width;
 use self::demand::{Demand, Meter};
@@ -36,13 +36,12 @@ use crate::net::outbox::Outbox;
 use crate::net::socket::{Inbox, Socket};
 use crate::waker::Waker;
 
-/// The most datagrams that have reached the packet thread and wait for one shard. Further ones are dropped and counted.
-const MOST_HANDED_DATAGRAMS: usize = 8192;
+/// How often the packet thread looks whether a shard has taken its full backlog.
+const WAIT_FOR_A_SHARD: Duration = Duration::from_millis(1);
 
-/// What a thread is told.
+/// What a thread is told, beside its shard's backlog. Each comes once for a change of the width or of the port.
 enum Post {
     Shard(Box<Remote>),
-    Deliveries(Vec<Delivery>),
     GiveBack,
     /// The node has moved to another port.
     Socket(Arc<Socket>),
@@ -58,7 +57,7 @@ enum Said {
 /// What a thread shows the others.
 struct Board {
     waker: Arc<Waker>,
-    handed_datagrams: AtomicUsize,
+    backlog: Mutex<Backlog>,
     /// The datagrams that its shard has been given, and their length.
     packets: AtomicU64,
     bytes: AtomicU64,
@@ -71,10 +70,15 @@ struct Board {
 }
 
 impl Board {
-    fn new() -> io::Result<Self> {
-        let (handed_datagrams, packets, bytes, work_ns, beat_ns) = Default::default();
+    fn new(width: Width) -> io::Result<Self> {
+        let (backlog, (packets, bytes, work_ns, beat_ns)) =
+            (Backlog::new(width).into(), Default::default());
         let (waker, unread_since) = (Waker::new()?.into(), Time::NEVER.0.into());
-        Ok(Self { waker, handed_datagrams, packets, bytes, unread_since, work_ns, beat_ns })
+        Ok(Self { waker, backlog, packets, bytes, unread_since, work_ns, beat_ns })
+    }
+
+    fn backlog(&self) -> MutexGuard<'_, Backlog> {
+        self.backlog.lock().expect("no holder panics")
     }
 }
 
@@ -93,7 +97,7 @@ pub(crate) struct Plan {
 enum State {
     One,
     Several,
-    /// The threads are giving their shards back. Deliveries wait in the core meanwhile.
+    /// The threads are giving their shards back. The packet thread runs those that it has back.
     Narrowing(Vec<Option<Box<Remote>>>),
 }
 
@@ -190,7 +194,7 @@ impl Shards {
         if outbox.is_some() {
             setting.socket.warn_if_slow();
         }
-        self.boards = (0..width.get()).map(|_| Board::new()).collect::<io::Result<_>>()?;
+        self.boards = (0..width.get()).map(|_| Board::new(*width)).collect::<io::Result<_>>()?;
         for nth in 0..width.get() {
             let ((post, posts), (said, heard)) =
                 (crossbeam_channel::unbounded(), crossbeam_channel::unbounded());
@@ -294,9 +298,14 @@ impl Shards {
                 }
             }
         }
-        if let State::Narrowing(back) = &mut self.state
-            && back.iter().all(Option::is_some)
-        {
+        let State::Narrowing(back) = &mut self.state else { return };
+        for (shard, board) in back.iter_mut().zip(&*self.boards) {
+            let Some(shard) = shard else { continue };
+            let deliveries = board.backlog().take();
+            deliveries.into_iter().for_each(|it| shard.take(now, it));
+            shard.tick(now).into_iter().for_each(|it| protocol.hear(now, it));
+        }
+        if back.iter().all(Option::is_some) {
             protocol.merge(now, back.drain(..).flatten().map(|it| *it).collect());
             self.state = State::One;
             tracing::info!("one shard is enough again");
@@ -305,22 +314,47 @@ impl Shards {
 
     /// Passes on all that `protocol` has for the shards.
     pub(crate) fn deliver(&self, protocol: &mut Layers) {
-        if !matches!(self.state, State::Several) {
+        if matches!(self.state, State::One) {
             return;
         }
         let mut dropped = 0;
-        protocol.take_deliveries(|nth, mut deliveries| {
-            let (handed, before) = (&self.boards[nth].handed_datagrams, deliveries.len());
-            deliveries.retain(|it| {
-                let has_room = |waiting| (waiting < MOST_HANDED_DATAGRAMS).then_some(waiting + 1);
-                !matches!(it, Delivery::Datagram(_))
-                    || handed.fetch_update(Relaxed, Relaxed, has_room).is_ok()
-            });
-            dropped += before - deliveries.len();
+        protocol.take_deliveries(|nth, deliveries| {
+            self.wait_for_room(nth);
             let is_urgent = deliveries.iter().any(Delivery::is_urgent);
-            self.post(nth, Post::Deliveries(deliveries), is_urgent);
+            let mut backlog = self.boards[nth].backlog();
+            deliveries.into_iter().for_each(|it| backlog.push(it));
+            dropped += backlog.take_dropped();
+            drop(backlog);
+            if is_urgent {
+                self.wake(nth);
+            }
         });
         protocol.out.count_many(Counter::PacketQueueFull, dropped);
+    }
+
+    /// Wakes the thread that has this shard.
+    fn wake(&self, nth: usize) {
+        match self.is_back(nth) {
+            true => self.plan.setting.mailer.wake(),
+            false => self.boards[nth].waker.wake(),
+        }
+    }
+
+    fn is_back(&self, nth: usize) -> bool {
+        matches!(&self.state, State::Narrowing(back) if back[nth].is_some())
+    }
+
+    /// Orders cannot be dropped, so a thread that has taken none for very long holds up the node. Whatever it says shows that it
+    /// runs, and may be that it has given its shard back.
+    fn wait_for_room(&self, nth: usize) {
+        let is_silent = || {
+            let mut select = Select::new();
+            select.recv(&self.ends[nth].1);
+            select.ready_timeout(WAIT_FOR_A_SHARD).is_err()
+        };
+        while self.boards[nth].backlog().is_full() && !self.is_back(nth) && is_silent() {
+            self.wake(nth);
+        }
     }
 
     /// Has the threads read and send by another socket. They read the former for as long as it is open.

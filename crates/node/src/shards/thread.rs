@@ -9,7 +9,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use crossbeam_channel::{Receiver, Sender};
-use kestrel_protocol::{Beat, Delivery, Remote, Time, beat};
+use kestrel_protocol::{Beat, Remote, Time, beat};
 use kestrel_shred::Slot;
 
 use super::demand::Meter;
@@ -143,13 +143,6 @@ impl ShardThread {
         for _ in 0..self.links.posts.len() {
             match self.links.posts.try_recv() {
                 Ok(Post::Shard(shard)) => self.shard = Some(shard),
-                Ok(Post::Deliveries(deliveries)) => {
-                    let handed = deliveries.iter().filter(|it| matches!(it, Delivery::Datagram(_)));
-                    self.board().handed_datagrams.fetch_sub(handed.count(), Relaxed);
-                    let shard =
-                        self.shard.as_mut().expect("nothing is sent to a thread without one");
-                    deliveries.into_iter().for_each(|it| shard.take(now, it));
-                }
                 Ok(Post::GiveBack) => {
                     self.finish_turn();
                     let shard = self.shard.take().expect("it is asked for once");
@@ -163,6 +156,10 @@ impl ShardThread {
                 }
                 Ok(Post::Stop) | Err(_) => return false,
             }
+        }
+        if let Some(shard) = &mut self.shard {
+            let deliveries = self.links.boards[self.nth].backlog().take();
+            deliveries.into_iter().for_each(|it| shard.take(now, it));
         }
         true
     }
