@@ -6,7 +6,6 @@ use kestrel_link::Link;
 use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::env::Env;
 use kestrel_link::io::outcome::DropReason;
-use kestrel_link::wire::message::Message;
 use kestrel_link::wire::packet::{Body, Route};
 use kestrel_link::wire::shown::Shown;
 use kestrel_shred::{BlockRef, EquivocationProof, Half, SetId, Shred, SignedHeader, Slot};
@@ -32,6 +31,11 @@ impl Broadcast {
     /// The last slot that has any.
     pub fn last_witnessed(&self) -> Option<Slot> {
         self.ingest.assembly.slots().chain(self.evidence.shown.keys().next_back().copied()).max()
+    }
+
+    /// An unchecked shred that waits for its epoch or its opening and conflicts with `header`, and its sender.
+    pub fn early_rival_of(&self, header: &SignedHeader) -> Option<(ValidatorIndex, &Shred)> {
+        self.evidence.early.rival_of(header)
     }
 
     /// Shows a block that has just been completed to a few peers, unless it has been shown on already.
@@ -200,7 +204,7 @@ impl Broadcast {
         headers.retain(|it| self.witness_of(it.id()).is_none() && !self.ends_held_block(it));
         let first = headers.first()?;
         if self.would_show_on(&link.env, first) {
-            link.out.send_message(&link.env, from, &Message::Shown(Shown::Lacking(first.id())));
+            self.evidence.ask(link, from, Shown::Lacking(first.id()));
         }
         self.outputs.push_back(Output::Stray(from, Stray::Headers(headers)));
         None

@@ -37,7 +37,7 @@ impl Broadcast {
             (!shreds.is_empty()).then_some(Shown::AskShreds(shreds)),
             (!headers.is_empty()).then_some(Shown::AskHeaders(headers)),
         ];
-        asks.into_iter().flatten().for_each(|it| out.send_message(env, from, &Message::Shown(it)));
+        asks.into_iter().flatten().for_each(|it| self.evidence.ask(link, from, it));
     }
 
     /// Sends the last headers of these slots. Each message costs the asker as much as a probe.

@@ -12,6 +12,9 @@ use kestrel_shred::{Shred, SignedHeader, Slot};
 /// One is kept of each set. They take 8 MB, and cover 25 s of blocks at 20 MB/s.
 const MAX_SHREDS: usize = 4096;
 
+/// A search for a rival looks at this many sets of a slot in each table, which are all those of the largest block.
+const SETS_SEARCHED: usize = 256;
+
 /// A slot, and a signed header. A copy with a forged signature must not stand in for the true one.
 type Key = (Slot, [u8; SignedHeader::BYTES]);
 
@@ -31,6 +34,16 @@ impl Early {
         {
             self.ends.keep(from, &oldest);
         }
+    }
+
+    /// A shred that conflicts with `header`, with its sender.
+    pub fn rival_of(&self, header: &SignedHeader) -> Option<(ValidatorIndex, &Shred)> {
+        let slot = keys_of(header.slot..=header.slot);
+        let of_slot = [&self.ends, &self.latest].map(|it| it.shreds.range(slot.clone()));
+        let mut kept = of_slot.into_iter().flat_map(|it| it.take(SETS_SEARCHED));
+        kept.find_map(|(_, (from, _, shred))| {
+            shred.signed_header().conflict(header).map(|_| (*from, shred))
+        })
     }
 
     /// Takes out the shreds of `slots`, each with its sender.
@@ -81,9 +94,7 @@ impl Table {
     }
 
     fn release(&mut self, slots: RangeInclusive<Slot>) -> Vec<(ValidatorIndex, Shred)> {
-        let keys = (*slots.start(), [0; SignedHeader::BYTES])
-            ..=(*slots.end(), [u8::MAX; SignedHeader::BYTES]);
-        let released = Vec::from_iter(self.shreds.extract_if(keys, |_, _| true));
+        let released = Vec::from_iter(self.shreds.extract_if(keys_of(slots), |_, _| true));
         for (_, (from, arrival, _)) in &released {
             self.change_keys(*from, |keys| keys.remove(arrival));
         }
@@ -110,4 +121,8 @@ impl Table {
         }
         result
     }
+}
+
+fn keys_of(slots: RangeInclusive<Slot>) -> RangeInclusive<Key> {
+    (*slots.start(), [0; SignedHeader::BYTES])..=(*slots.end(), [u8::MAX; SignedHeader::BYTES])
 }

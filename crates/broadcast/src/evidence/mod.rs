@@ -13,8 +13,13 @@ pub mod spread;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use kestrel_link::Link;
+use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::env::Env;
+use kestrel_link::rate_limiter::RateLimiter;
 use kestrel_link::time::ms;
+use kestrel_link::wire::message::Message;
+use kestrel_link::wire::shown::Shown;
 use kestrel_shred::{Shred, Slot};
 
 use self::completed::Completed;
@@ -29,8 +34,14 @@ pub const OLD_AFTER: Duration = ms(4000);
 /// A slot is *recent* until it has not been live for this long. The trees cannot complete a block any later.
 pub(crate) const RECENT_FOR: Duration = ms(15_000);
 
+/// A peer's showings may draw 400 questions a second, which is more than it sends for 256 lanes of the shortest slots.
+const QUESTION_COST: Duration = Duration::from_micros(2500);
+const QUESTION_BURST: Duration = ms(1000);
+
 #[derive(Default)]
 pub(crate) struct Evidence {
+    /// The peers that have lately been asked about what they have shown.
+    questioned: BTreeMap<ValidatorIndex, RateLimiter>,
     pub(crate) early: Early,
     pub(crate) halves: Halves,
     pub(crate) completed: Completed,
@@ -49,9 +60,18 @@ impl Evidence {
             && !self.proven.contains(&slot)
     }
 
+    /// Asks `peer` about something that it has shown, unless it has drawn too many questions.
+    pub(crate) fn ask(&mut self, link: &mut Link, peer: ValidatorIndex, question: Shown) {
+        let spent = self.questioned.entry(peer).or_default();
+        if spent.admit(link.env.now, QUESTION_COST, QUESTION_BURST) {
+            link.out.send_message(&link.env, peer, &Message::Shown(question));
+        }
+    }
+
     /// Forgets the slots that are no longer recent, and returns the shreds that were shown of them.
     pub(crate) fn sweep(&mut self, env: &Env) -> Vec<Shred> {
         self.halves.sweep(env.now);
+        self.questioned.retain(|_, spent| !spent.backlog(env.now).is_zero());
         self.proven.retain(|&slot| is_recent(env, slot));
         self.shown.extract_if(.., |&slot, _| !is_recent(env, slot)).map(|(_, it)| it).collect()
     }

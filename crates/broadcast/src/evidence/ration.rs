@@ -4,6 +4,7 @@
 //! such sets there are, so each signer has a ration of its own. A set beyond it is never used or passed on, so its
 //! signer gains no more than by not sending it.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -30,6 +31,8 @@ const REMEMBERED_SETS: usize = 16_384;
 struct Spent {
     sets: RateLimiter,
     unearned: RateLimiter,
+    /// Beyond that it may have as many pairs of conflicting sets kept. So its honest blocks never keep out what convicts it.
+    pairs: RateLimiter,
 }
 
 #[derive(Clone, Copy)]
@@ -80,13 +83,36 @@ impl Ration {
         if is_admitted {
             self.spent.insert(payer, spent);
             let debt = (fits_a_block && !has_led).then_some(Debt { signer: header.signer, payer });
-            self.admitted.insert((header.slot, header.id()), (env.now, debt));
-            self.order.push_back(header.id());
-            for oldest in self.order.drain(..self.order.len().saturating_sub(REMEMBERED_SETS)) {
-                self.admitted.remove(&(oldest.slot(), oldest));
-            }
+            self.remember(env.now, header.id(), debt);
         }
         is_admitted
+    }
+
+    /// The same for two conflicting sets, each with its sender, that [`admit`](Self::admit) has had no room for.
+    pub fn admit_pair(
+        &mut self,
+        Link { env, out, signatures, .. }: &mut Link,
+        pair: [(ValidatorIndex, &SignedHeader); 2],
+        payer: PublicKey,
+    ) -> bool {
+        let mut spent = self.spent.get(&payer).copied().unwrap_or_default();
+        let is_admitted = spent.pairs.admit(env.now, UNEARNED_COST, UNEARNED_BURST)
+            && pair.iter().all(|&(from, it)| signatures.verify_header(env, out, from, it).is_ok());
+        if is_admitted {
+            self.spent.insert(payer, spent);
+            pair.iter().for_each(|(_, header)| self.remember(env.now, header.id(), None));
+        }
+        is_admitted
+    }
+
+    fn remember(&mut self, now: Time, set: SetId, debt: Option<Debt>) {
+        if let Entry::Vacant(place) = self.admitted.entry((set.slot(), set)) {
+            place.insert((now, debt));
+            self.order.push_back(set);
+        }
+        for oldest in self.order.drain(..self.order.len().saturating_sub(REMEMBERED_SETS)) {
+            self.admitted.remove(&(oldest.slot(), oldest));
+        }
     }
 
     /// Gives back what was charged for those sets of `slots` whose signer `has_led` after all. An honest leader's
@@ -108,7 +134,9 @@ impl Ration {
 
     /// Forgets the signers whose rations are whole again.
     pub fn sweep(&mut self, now: Time) {
-        self.spent.retain(|_, it| !(it.sets.backlog(now) + it.unearned.backlog(now)).is_zero());
+        self.spent.retain(|_, it| {
+            [it.sets, it.unearned, it.pairs].iter().any(|it| !it.backlog(now).is_zero())
+        });
     }
 }
 

@@ -24,13 +24,20 @@ const PUSHES_TO_FOLLOWER: usize = 3;
 /// The most proofs that are sent in answer to one status request.
 pub const PROOFS_PER_STATUS: usize = 4;
 
-/// How many peers a version is shown to. One that every node shows on reaches 98% of them.
+/// How many peers a version is shown to. One that every node shows on reaches 98% of equal peers.
 pub const SHOWN_TO: usize = 4;
+
+/// A draw by stake that finds a peer which is silent or drawn already is made this many times in all.
+const TRIES_BY_STAKE: usize = 4;
+
+/// One showing in this many may go to peers that have stopped answering. Nothing may have probed them since they came back.
+const SILENT_PEERS_TURN: u8 = 4;
 
 /// Sends a new proof to enough peers for it to reach everyone (E1).
 pub fn push(env: &Env, out: &mut Outputs, proof: &EquivocationProof) {
     // In a small cluster, one push to each peer could easily all be lost, so peers get several.
-    let mut peers = Vec::from_iter(some_peers(env, out, PUSH_TO).into_iter().cycle().take(PUSH_TO));
+    let drawn = out.rng.choose_multiple(all_peers(env, out), PUSH_TO);
+    let mut peers = Vec::from_iter(drawn.into_iter().cycle().take(PUSH_TO));
     peers.extend((0..PUSH_BY_STAKE).filter_map(|_| out.peer_by_stake(env)));
     peers.extend(out.fed.repeat(PUSHES_TO_FOLLOWER));
     for peer in peers {
@@ -57,10 +64,35 @@ pub fn show_headers(env: &Env, out: &mut Outputs, mut headers: Vec<SignedHeader>
     }
 }
 
+/// Draws the peers that are to be shown a version. Half are drawn by stake, since silent keys cost next to nothing. The others
+/// are drawn evenly, since a node without stake may have the other version.
 pub(super) fn some_peers(env: &Env, out: &mut Outputs, count: usize) -> Vec<ValidatorIndex> {
-    if let Some(upstreams) = out.upstreams.clone() {
-        return out.rng.choose_multiple(upstreams, count);
+    let mut others = all_peers(env, out);
+    if out.is_following() || others.len() <= count {
+        return out.rng.choose_multiple(others, count);
     }
+    let skips_silent = out.rng.u8(..SILENT_PEERS_TURN) > 0;
+    let is_skipped =
+        |out: &Outputs, peer| skips_silent && out.peers.contact(env.now, peer).is_up == Some(false);
+    let mut drawn = Vec::with_capacity(count);
+    for _ in 0..(count + usize::from(out.rng.bool())) / 2 {
+        let peer = (0..TRIES_BY_STAKE).find_map(|_| {
+            out.peer_by_stake(env).filter(|&it| !drawn.contains(&it) && !is_skipped(out, it))
+        });
+        drawn.extend(peer);
+    }
+    let mut silent = Vec::new();
+    while drawn.len() < count && !others.is_empty() {
+        let peer = others.swap_remove(out.rng.usize(..others.len()));
+        if !drawn.contains(&peer) {
+            if is_skipped(out, peer) { &mut silent } else { &mut drawn }.push(peer);
+        }
+    }
+    drawn.into_iter().chain(silent).take(count).collect()
+}
+
+/// A follower's upstreams, or else the other members.
+fn all_peers(env: &Env, out: &Outputs) -> Vec<ValidatorIndex> {
     let members = env.cluster.epoch_at(env.now).members().iter().map(|member| member.index);
-    out.rng.choose_multiple(members.filter(|&peer| Some(peer) != env.me), count)
+    out.upstreams.clone().unwrap_or_else(|| members.filter(|&it| Some(it) != env.me).collect())
 }

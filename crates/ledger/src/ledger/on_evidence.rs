@@ -201,14 +201,24 @@ impl Ledger {
             None if awaits_epoch(link, slot) => self.payer_without_epoch(link, from, signer),
             None => link.env.cluster.may_lead(slot, &signer).then_some(signer),
         };
-        if let Some(payer) = payer
-            && !self.equivocations.holds_strong((slot, signer))
-            && self.witnesses.ration.admit(link, from, header, payer, has_led)
-        {
-            self.witnesses.keep_untaken(&mut self.out, shred.clone());
-            self.witnesses.write_untaken(&mut self.out, &self.equivocations);
-            self.compare_witnessed(broadcast, slot, 0);
+        let Some(payer) = payer.filter(|_| !self.equivocations.holds_strong((slot, signer))) else {
+            return;
+        };
+        let ration = &mut self.witnesses.ration;
+        if !ration.admit(link, from, header, payer, has_led) {
+            let is_new = !ration.has_admitted(header.id());
+            let Some((sender, rival)) = is_new.then(|| broadcast.early_rival_of(header)).flatten()
+            else {
+                return;
+            };
+            if !ration.admit_pair(link, [(from, header), (sender, rival.signed_header())], payer) {
+                return;
+            }
+            self.witnesses.keep_untaken(&mut self.out, rival.clone());
         }
+        self.witnesses.keep_untaken(&mut self.out, shred.clone());
+        self.witnesses.write_untaken(&mut self.out, &self.equivocations);
+        self.compare_witnessed(broadcast, slot, 0);
     }
 
     /// Whose ration pays for a set that has come before its epoch. That epoch may add its signer. But keys are free, so

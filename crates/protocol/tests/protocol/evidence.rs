@@ -126,6 +126,27 @@ fn forks_that_no_root_decides_meet_after_a_partition() {
     assert!(is_proved(&mut net, &versions));
 }
 
+// Bug 3152.
+#[test]
+fn silent_keys_without_stake_hide_no_two_completed_versions() {
+    let stakes = (0..200).map(|node| [1, 33, 33, 33].get(node).map_or(0, |&it| it));
+    let mut net = Net::new(ValidatorFile { slot_ms: 50, ..file(stakes) });
+    for (nth, node) in net.nodes.iter_mut().enumerate() {
+        (node.linked, node.paused) = (HONEST.contains(&nth), !HONEST.contains(&nth));
+    }
+    // A poll would show only the last of them.
+    net.run_to_slot(20);
+    let slots = Vec::from_iter((1..=20).map(|slot| {
+        let versions = versions(&net, slot, [1, 1], 0);
+        for node in HONEST {
+            send(&mut net, node, Route::LATER_WAVE, &versions[node % 2][0]);
+        }
+        versions
+    }));
+    net.run(1000);
+    assert_eq!(slots.iter().filter(|it| is_proved(&mut net, it)).count(), slots.len());
+}
+
 // Bug 771.
 #[test]
 fn versions_that_come_late_or_early_by_any_route_are_proved() {
@@ -250,20 +271,46 @@ fn large_blocks_that_outrun_their_openings_keep_out_no_version_of_a_later_slot()
 
 // Bug 931.
 #[test]
-fn a_restart_during_a_long_stall_keeps_the_versions_within_the_ration_of_256_sets() {
-    for (blocks_before, is_within) in [(4, true), (5, false)] {
+fn a_restart_during_a_long_stall_keeps_two_versions_that_have_come_beyond_the_ration() {
+    for blocks_before in [4, 5, 15] {
         let (mut net, versions) = stall(1 + blocks_before, 60);
         net.run(2000);
         net.restart(1, net.nodes[1].disk.clone());
         open_at(&mut net, 1, 20, HOSTILE);
         net.run(5000);
-        assert_eq!(is_proved(&mut net, &versions), is_within, "after {blocks_before} blocks");
+        assert!(is_proved(&mut net, &versions), "after {blocks_before} blocks");
+    }
+}
+
+// Bug 931.
+#[test]
+fn a_restart_during_a_long_stall_keeps_a_lone_version_within_the_ration_of_256_sets() {
+    for (blocks_before, is_within) in [(4, true), (5, false)] {
+        let (mut net, _) = stall(1 + blocks_before, 21);
+        let versions = versions(&net, 30, [1, 1], 0);
+        send(&mut net, 1, Route::LATER_WAVE, &versions[0][0]);
+        net.run(2000);
+        net.restart(1, net.nodes[1].disk.clone());
         // What has been forgotten was never used, and is like a lost packet.
         assert!(net.nodes[1].when(|it| matches!(it, Event::Complete { .. })).is_none());
-        versions.iter().flatten().for_each(|set| send(&mut net, 1, Route::LATER_WAVE, set));
+        open_at(&mut net, 1, 30, HOSTILE);
+        send(&mut net, 1, Route::LATER_WAVE, &versions[1][0]);
+        net.run(5000);
+        assert_eq!(is_proved(&mut net, &versions), is_within, "after {blocks_before} blocks");
+        send(&mut net, 1, Route::LATER_WAVE, &versions[0][0]);
         net.run(5000);
         assert!(is_proved(&mut net, &versions));
     }
+}
+
+#[test]
+fn a_key_has_few_conflicting_sets_kept_beyond_its_ration() {
+    let mut net = Net::until(0, 4);
+    for slot in 100..1100 {
+        let versions = versions(&net, slot, [1, 1], 0);
+        versions.iter().for_each(|sets| send(&mut net, 1, Route::LATER_WAVE, &sets[0]));
+    }
+    assert_eq!(net.nodes[1].disk.recovered().witnessed.len(), 128 + 256);
 }
 
 // Bug 931.
@@ -533,8 +580,9 @@ fn a_version_that_comes_before_its_epoch_survives_a_restart() {
 
 // Bug 1497.
 #[test]
-fn versions_beyond_the_ration_wait_for_their_epoch_until_8192_more_sets_have_come() {
-    for (more, is_within) in [(8190, true), (8200, false)] {
+fn a_lone_version_beyond_the_ration_waits_for_its_epoch_until_8192_more_sets_have_come() {
+    for (is_lone, more, is_within) in [(true, 8190, true), (true, 8200, false), (false, 8200, true)]
+    {
         let mut net = Net::until(0, 4);
         let flood = |net: &mut Net, slots: std::ops::Range<u64>| {
             for slot in slots {
@@ -544,12 +592,17 @@ fn versions_beyond_the_ration_wait_for_their_epoch_until_8192_more_sets_have_com
         };
         flood(&mut net, 100..400);
         let versions = versions(&net, 1, [1, 1], 0);
-        versions.iter().for_each(|sets| send(&mut net, 1, Route::LATER_WAVE, &sets[0]));
+        for sets in &versions[..if is_lone { 1 } else { 2 }] {
+            send(&mut net, 1, Route::LATER_WAVE, &sets[0]);
+        }
         flood(&mut net, 400..400 + more);
         net.run_to_slot(2);
         let longer = through(99, net.cluster.epochs()[0].spec().clone());
         (0..4)
             .for_each(|node| net.with(node, |it, now| it.add_epoch(now, longer.clone())).unwrap());
+        if is_lone {
+            send(&mut net, 1, Route::LATER_WAVE, &versions[1][0]);
+        }
         net.run(10_000);
         assert_eq!(is_proved(&mut net, &versions), is_within, "after {more} more sets");
     }
