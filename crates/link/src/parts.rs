@@ -89,8 +89,10 @@ impl Joiner {
             return Ok(None);
         };
         let rows = payloads.iter().map(|(index, payload)| (*index, &**payload));
-        let message = Slab::decoding(split.shape, rows).slice(..usize::from(split.len));
-        if Message::is_part(&message) { Err(DropReason::Malformed) } else { Ok(Some(message)) }
+        let message = &Slab::decoding(split.shape, rows)[..usize::from(split.len)];
+        let is_sound = !Message::is_part(message) && Message::fits_its_kind(message);
+        // A copy, since the message may wait for long, and the slab is larger.
+        is_sound.then(|| Some(Bytes::copy_from_slice(message))).ok_or(DropReason::Malformed)
     }
 
     pub(crate) fn sweep(&mut self, now: Time) {

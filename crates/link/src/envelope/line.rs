@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use kestrel_shred::prefetch;
 
+use crate::envelope::budget::Budget;
 use crate::envelope::window::Window;
 use crate::time::{Time, ms};
 use crate::wire::class::{Class, Width};
@@ -95,6 +96,7 @@ pub(super) struct Line {
     /// Whether its next messages are to draw a probe.
     pub(super) is_misaddressed: bool,
     receipt_time: Option<u32>,
+    pub(super) budget: Budget,
 }
 
 impl Line {
@@ -176,7 +178,8 @@ impl Line {
             let must_probe = now >= self.fresh_at + PROBE_SPACING && self.probe_if_due(now);
             return (self.repeat(now), must_probe);
         };
-        self.fresh_at = now;
+        // A shard's time may be older than that of another thread.
+        self.fresh_at = self.fresh_at.max(now);
         if head.to != own {
             return (Standing::Unpaired, head.to != 0 && self.probe_if_due(now));
         }

@@ -8,6 +8,7 @@ use kestrel_shred::prefetch;
 
 use crate::cluster::epoch::ValidatorIndex;
 use crate::cluster::features::Features;
+use crate::envelope::budget::GuestBudget;
 use crate::envelope::line::{Counts, Line};
 use crate::envelope::window::LONGEST_GAP;
 use crate::time::Time;
@@ -40,6 +41,8 @@ struct Shared {
     heard: Mutex<Vec<ValidatorIndex>>,
     /// What followers have said of their shards, until they are forgotten.
     guest_widths: Mutex<BTreeMap<ValidatorIndex, Width>>,
+    /// At most one entry for each index of a guest.
+    guest_budgets: Mutex<BTreeMap<ValidatorIndex, GuestBudget>>,
     /// Where a new line's numbers begin. It is far above those of every forgotten line, whose peer may remember them.
     first_number: AtomicU64,
 }
@@ -63,8 +66,8 @@ impl Lines {
             features: Features::OWN.0,
             ..Introduction::default()
         });
-        let (pages, heard, guest_widths, first_number) = Default::default();
-        let shared = Shared { own, pages, heard, guest_widths, first_number };
+        let (pages, heard, guest_widths, guest_budgets, first_number) = Default::default();
+        let shared = Shared { own, pages, heard, guest_widths, guest_budgets, first_number };
         Self { process: process.short(), shared: Arc::new(shared) }
     }
 
@@ -85,6 +88,15 @@ impl Lines {
 
     pub(super) fn guest_width(&self, guest: ValidatorIndex) -> Width {
         locked(&self.shared.guest_widths).get(&guest).copied().unwrap_or_default()
+    }
+
+    /// Works on the budget of a guest, which is made if there is none.
+    pub(super) fn with_guest_budget<T>(
+        &self,
+        guest: ValidatorIndex,
+        work: impl FnOnce(&mut GuestBudget) -> T,
+    ) -> T {
+        work(locked(&self.shared.guest_budgets).entry(guest).or_default())
     }
 
     /// What this process says of itself in an answer to `peer`.
@@ -157,6 +169,7 @@ impl Lines {
 
     pub(crate) fn forget_peer(&self, peer: ValidatorIndex) {
         locked(&self.shared.guest_widths).remove(&peer);
+        locked(&self.shared.guest_budgets).remove(&peer);
         if let Some(mut line) = self.find(peer).and_then(|it| locked(&it.0).take()) {
             self.shared.first_number.fetch_max(line.numbers_end() + 2 * LONGEST_GAP, Relaxed);
         }

@@ -3,6 +3,7 @@
 //! A [`Packer`] takes one turn's parcels, and gives [`Train`]s. An [`Unpacker`] takes a datagram, and gives its frames.
 //! Each thread that sends or receives has its own. They share the [`Lines`], which hold what is known of each peer.
 
+mod budget;
 pub(crate) mod halves;
 mod layout;
 mod line;

@@ -326,3 +326,84 @@ fn peers_that_are_sent_one_run_together_get_the_bytes_that_each_would_get_alone(
     };
     assert!(sent(6) == sent(1));
 }
+
+impl Pair {
+    /// How many of these datagrams' frames are dropped unread.
+    fn too_many(&mut self, datagrams: &[Datagram]) -> usize {
+        let outcomes = datagrams.iter().flat_map(|it| self.unpack(it));
+        outcomes.filter(|it| *it == Err(Counter::PacketTooMany)).count()
+    }
+
+    fn packed(&mut self, count: u64, body: impl Fn(u64) -> Body) -> Vec<Datagram> {
+        self.datagrams(USUAL_SIZE, &Run::new([]), &Vec::from_iter((0..count).map(body)))
+    }
+}
+
+// Bug 3151.
+#[test]
+fn every_kind_of_message_is_charged_to_its_sender_before_it_is_parsed() {
+    let mut pair = Pair::new(1);
+    let of_kind = |kind: u8, nth: u64| [&[kind][..], &nth.to_le_bytes()].concat();
+    let flood = pair.packed(60_000, |nth| Body::Message(of_kind(1 + (nth % 39) as u8, nth).into()));
+    assert_eq!(pair.too_many(&flood), 60_000 - 50_001);
+    for kind in 0..halves::FRONT {
+        let datagram = pair.one(Body::Message(of_kind(kind, 0).into()));
+        assert_eq!(pair.unpack(&datagram), [Err(Counter::PacketTooMany)], "kind {kind}");
+    }
+    pair.now = pair.now + ms(100);
+    let more = pair.packed(6000, message);
+    assert_eq!(pair.too_many(&more), 1000);
+}
+
+// Bug 3151.
+#[test]
+fn recordings_spend_nothing_that_their_sender_needs() {
+    let mut pair = Pair::new(1);
+    let numbered = pair.packed(100, message);
+    let unnumbered = [pair.auth[0].seal(RECEIVER, message(0))];
+    assert!((0..1000).all(|_| pair.too_many(&numbered) == 0));
+    assert!((0..60_000).any(|_| pair.too_many(&unnumbered) > 0));
+    let new = pair.packed(40_000, message);
+    assert_eq!(pair.too_many(&new), 0);
+
+    // The sender restarts, and is still heard when it says so.
+    pair.packer = Packer::new(Lines::new(ProcessId(11)));
+    let answers =
+        pair.packed(3, |nth| Message::Alive(Nonce(nth), 0, None, <_>::default()).encode());
+    assert_eq!((answers.len(), pair.too_many(&answers)), (1, 2));
+}
+
+// Bug 3151.
+#[test]
+fn a_guests_flood_is_dropped_and_its_recordings_spend_nothing_that_it_needs() {
+    let (mut budget, now) = (budget::GuestBudget::default(), Time::from_unix_ms(1000));
+    let mut admitted = |now, time| (0..60_000).filter(|_| budget.admit(now, 9, time)).count();
+    assert_eq!(admitted(now, u32::MAX), 50_001);
+    let later = now + ms(2000);
+    assert_eq!([u32::MAX, u32::MAX, 7, 8].map(|it| admitted(later, it)), [50_001, 0, 50_001, 0]);
+}
+
+// Bug 3150.
+#[test]
+fn only_votes_and_the_probes_of_paths_may_be_longer_than_2_kb() {
+    let mut pair = Pair::new(1);
+    let passes = |&kind: &u8| {
+        let body = Body::Message(vec![kind; 2049].into());
+        let datagram = pair.datagrams(GREATEST_SIZE, &Run::new([]), &[body]).remove(0);
+        !Message::is_unknown(&[kind]) && pair.unpack(&datagram) != [Err(Counter::PacketMalformed)]
+    };
+    assert_eq!(Vec::from_iter((0..halves::FRONT).filter(passes)), [40, 41, 50]);
+}
+
+#[test]
+fn a_thread_whose_time_is_old_does_not_make_a_repeat_seem_new() {
+    let mut pair = Pair::new(1);
+    let ([first, second, third], old) = ([1, 2, 3].map(|it| pair.one(message(it))), pair.now);
+    pair.lines[1].introduce(old + ms(10), SENDER, old + ms(5), pair.lines[0].own());
+    for (datagram, now) in [(&first, old + ms(20)), (&second, old)] {
+        pair.now = now;
+        assert!(pair.unpack(datagram)[0].is_ok());
+    }
+    assert_eq!(pair.unpack(&first), [Err(Counter::PacketReplayed)]);
+    assert!(pair.unpack(&third)[0].is_ok());
+}

@@ -26,6 +26,8 @@ pub struct Arrival {
     standing: Standing,
     time: u32,
     at: Time,
+    /// It tells the datagram from those that were opened just before it.
+    nth: u32,
 }
 
 impl Arrival {
@@ -64,11 +66,14 @@ pub struct Unpacker {
     halves: Halves,
     /// Its owner drains these after each batch of datagrams, which bounds them.
     notices: Vec<Notice>,
+    /// How many datagrams it has opened, and the latest of them that has had a message read beyond the budget.
+    opened: u32,
+    spared: Option<u32>,
 }
 
 impl Unpacker {
     pub fn new(lines: Lines) -> Self {
-        Self { lines, halves: Halves::default(), notices: Vec::new() }
+        Self { lines, halves: Halves::default(), notices: Vec::new(), opened: 0, spared: None }
     }
 
     /// Fetches what it will take to [open](Self::open) the `datagrams`. Each table is a wait for memory, and depends on the one
@@ -109,7 +114,9 @@ impl Unpacker {
         if must_probe {
             self.notices.push(Notice::Doubt(from));
         }
-        Some(Arrival { from, sender: head.sender, standing, time: head.time, at: now })
+        self.opened = self.opened.wrapping_add(1);
+        let (sender, time, nth) = (head.sender, head.time, self.opened);
+        Some(Arrival { from, sender, standing, time, at: now, nth })
     }
 
     /// Takes one frame of a datagram that has been opened, from its type on.
@@ -124,17 +131,18 @@ impl Unpacker {
     }
 
     fn take_message<'a>(&mut self, arrival: &Arrival, bytes: &'a [u8]) -> Taken<'a> {
-        let &Arrival { from, sender, standing, time, at } = arrival;
+        let &Arrival { from, sender, standing, time, at, .. } = arrival;
         let packet = Taken::Packet(UnhashedPacket::Message { sender, bytes });
+        // Of two hosts of one key, the term says whose bookings count, and not which answers a probe sooner (B9).
+        // The nonce stops a recording (T4).
+        let counts_in_a_repeat = bytes[0] == BOOK
+            || standing == Standing::RepeatInDoubt && Message::may_answer_probe(bytes);
         Taken::Counted(match bytes[0] {
-            _ if standing == Standing::RepeatInDoubt && Message::may_answer_probe(bytes) => {
-                return packet;
-            }
-            // Of two hosts of one key, the term says whose bookings count, and not which answers a probe sooner (B9).
-            // The nonce stops a recording (T4).
-            BOOK => return packet,
-            _ if arrival.is_repeat() => Counter::PacketReplayed,
+            _ if arrival.is_repeat() && !counts_in_a_repeat => Counter::PacketReplayed,
             FRONT | BACK => return self.take_half(arrival, bytes),
+            FIRST_TAGGED_TYPE.. => Counter::PacketUnknownFrame,
+            _ if !self.charge(arrival, bytes) => Counter::PacketTooMany,
+            _ if !Message::fits_its_kind(bytes) => Counter::PacketMalformed,
             RECEIPT
                 if standing == Standing::Paired
                     && self.lines.with(from, |line| line.note_receipt(time)) =>
@@ -144,9 +152,21 @@ impl Unpacker {
                 Counter::PacketMessage
             }
             RECEIPT => Counter::PacketUnsolicited,
-            FIRST_TAGGED_TYPE.. => Counter::PacketUnknownFrame,
             _ => return packet,
         })
+    }
+
+    /// Charges a message to its sender, and returns whether it is to be read (W16). A flood of recordings must not keep a
+    /// new process unknown, so each datagram that may be one has one probe or answer read in any case.
+    fn charge(&mut self, arrival: &Arrival, bytes: &[u8]) -> bool {
+        let (&Arrival { from, time, at, .. }, len) = (arrival, bytes.len());
+        if from.is_guest() {
+            return self.lines.with_guest_budget(from, |it| it.admit(at, len, time));
+        }
+        self.lines.with(from, |line| line.budget.admit(at, len, arrival.is_new()))
+            || (!arrival.is_new()
+                && Message::may_introduce(bytes)
+                && self.spared.replace(arrival.nth) != Some(arrival.nth))
     }
 
     fn take_half(&mut self, arrival: &Arrival, half: &[u8]) -> Taken<'static> {

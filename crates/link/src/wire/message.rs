@@ -29,6 +29,9 @@ pub const HEADERS_PER_MESSAGE: usize = 11;
 /// The most slots in one [`Request::Status`].
 pub const PROOF_SLOTS_PER_MESSAGE: usize = 128;
 
+/// No message is longer than this, but for a vote and a path's probe.
+const MAX_SHORT_BYTES: usize = 2048;
+
 /// A message between two validators.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Message {
@@ -423,6 +426,21 @@ impl Message {
         bytes.starts_with(&[PART])
     }
 
+    /// Whether an encoded message is within the greatest length of its kind. A longer one is neither kept nor read.
+    pub(crate) fn fits_its_kind(bytes: &[u8]) -> bool {
+        match bytes.first() {
+            Some(&RELAY_MAP) => bytes.len() <= RelayMapPart::MAX_MESSAGE_BYTES,
+            // The split, and the datagram, bound these.
+            Some(&(VOTE | PATH_PROBE | PATH_ECHO)) => true,
+            _ => bytes.len() <= MAX_SHORT_BYTES || Self::is_unknown(bytes),
+        }
+    }
+
+    /// Whether an encoded message is of a type by which two processes come to know each other.
+    pub(crate) fn may_introduce(bytes: &[u8]) -> bool {
+        matches!(bytes.first(), Some(&(PROBE | ALIVE | CLOCK)))
+    }
+
     /// Whether an encoded message is of a type that a probe can draw.
     pub(crate) fn may_answer_probe(bytes: &[u8]) -> bool {
         matches!(bytes.first(), Some(&(ALIVE | CLOCK)))
@@ -490,6 +508,7 @@ impl Message {
 
     /// Reads a message, which must take up all of `bytes`.
     pub fn parse(mut bytes: &[u8]) -> Result<Self, Malformed> {
+        Self::fits_its_kind(bytes).then_some(()).ok_or(Malformed)?;
         Self::read(&mut bytes).filter(|_| bytes.is_empty()).ok_or(Malformed)
     }
 

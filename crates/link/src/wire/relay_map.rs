@@ -238,6 +238,8 @@ pub struct RelayMapPart {
 
 impl RelayMapPart {
     const MAX_DEFLATED_BYTES: usize = 1330;
+    /// With the type, the slot, the signature, the part's numbers and the shape.
+    pub(crate) const MAX_MESSAGE_BYTES: usize = 1 + 8 + 64 + 3 + 5 + Self::MAX_DEFLATED_BYTES;
 
     /// Checks that `leader` signed the part for `cluster`.
     pub fn verify(&self, cluster: ClusterId, leader: &PublicKey) -> Result<(), BadSignature> {
