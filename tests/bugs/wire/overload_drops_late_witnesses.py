@@ -1,7 +1,7 @@
 """2003. A node that reads thousands of small blocks late drops their witnesses, and blames its sound disk.
 
 The node gets a processor only until it has emptied its socket. It is sent one shred of each of 7,200 old slots, which are of
-eight leaders, and within each one's ration. With --control there are 3,200.
+eight leaders, and within each one's ration. With --control there are 3,200. With --shards the node has four (bug 2644).
 """
 
 import signal
@@ -14,6 +14,7 @@ from rig import PORT, Net, run, wait
 
 LEADERS, COUNT = range(1, 9), 3200 if "--control" in sys.argv else 7200
 AT_ONCE = 800
+CONFIG = "shards = 4" if "--shards" in sys.argv else ""
 
 
 def has_unread_datagrams() -> bool:
@@ -22,7 +23,7 @@ def has_unread_datagrams() -> bool:
 
 
 def main() -> tuple[bool, str]:
-    net = Net([10] * 9, played=LEADERS, leaders=LEADERS, slots_per_leader=1, lead_in=-3000).start()
+    net = Net([10] * 9, played=LEADERS, leaders=LEADERS, slots_per_leader=1, lead_in=-3000, config=lambda _: CONFIG).start()
     (node,) = net.nodes
     leaders = [net.played[LEADERS[slot % len(LEADERS)]] for slot in range(COUNT)]
     shreds = [leader.sign(slot, None, b"late")[0][:1] for slot, leader in enumerate(leaders)]

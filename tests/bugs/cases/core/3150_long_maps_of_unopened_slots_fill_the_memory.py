@@ -20,7 +20,11 @@ def main():
     length, filler = (1300 if CONTROL else 17 * 1024), os.urandom(1024)
 
     def waiting():
-        return victim.counters().get("packet_unopened", 0)
+        counters = victim.counters()
+        return counters.get("packet_unopened", 0) + counters.get("packet_malformed", 0)
+
+    # The sender keeps within its budget of messages, so that the node reads them all.
+    began, each_second = time.time(), 15_000 if CONTROL else 900
 
     for nth in range(COUNT):
         # No leader has signed it. The bytes are random.
@@ -35,6 +39,7 @@ def main():
                 cheat.raw(0, link.pack(frames[at : at + 8], wire.MESSAGE))
         if nth % 100 == 99:
             wait(lambda: waiting() > nth - 50, 0.05)  # noqa: B023
+            sleep_until(began + nth / each_second)
     cheat.close()
     # The sender is gone. Nothing frees what it has left.
     time.sleep(20)
