@@ -106,6 +106,11 @@ const MISSING_AFTER_END: Duration = ms(800);
 const LIVE_BEFORE_START: Duration = ms(1500);
 pub const LIVE_AFTER_END: Duration = ms(4000);
 
+/// How long after its start a slot of this length is reported missing.
+pub(crate) fn missing_after(slot_len: Duration) -> Duration {
+    MISSING_AFTER_START.max(slot_len + MISSING_AFTER_END)
+}
+
 /// The length of the slots from one on, until the next such change.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SlotTime {
@@ -118,7 +123,7 @@ pub struct SlotTime {
 }
 
 /// Says when each slot is. Its methods take and give monotonic time, and true slots rather than places. Beyond the
-/// known epochs, the slots go on as in the last of them.
+/// known epochs it only guesses, and has the slots go on as in the last of them.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SlotClock {
     /// When slot 0 starts, in wall time. `start(Slot(0))` gives it in monotonic time.
@@ -194,7 +199,7 @@ impl SlotClock {
 
     /// How long after its start that is, for a slot of the running epoch.
     pub fn missing_after(&self) -> Duration {
-        MISSING_AFTER_START.max(self.slot_len + MISSING_AFTER_END)
+        missing_after(self.slot_len)
     }
 
     /// Whether a block that leaves at its slot's start would be reported missing too late for the promise.

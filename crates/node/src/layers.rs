@@ -126,6 +126,10 @@ impl Layers {
         either!(self.set_wall_offset(now, wall))
     }
 
+    pub(crate) fn follow_time(&mut self, now: Time) {
+        either!(self.follow_time(now))
+    }
+
     pub(crate) fn allow_signing_from(&mut self, lowest: Slot) {
         either!(self.allow_signing_from(lowest))
     }

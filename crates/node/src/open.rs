@@ -160,6 +160,8 @@ fn join_late(
             }
             answer => answer?,
         }
+        // Only the epoch may show that the start's slot has not begun.
+        protocol.recall_start_cut(now, cut)?;
     }
     if let Some(slot) = fill_from {
         protocol.fill_from(now, slot);

@@ -3,6 +3,7 @@
 //! The signing key signs set headers and nothing else, so only publishing ever waits for a signer.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::sync::{Arc, Weak};
 use std::{fmt, io, thread};
 
@@ -141,11 +142,19 @@ pub(crate) struct Signing {
     pub(crate) tenure: Tenure,
     /// Why nothing more is signed in this term.
     pub(crate) stopped_by: Option<SignerFault>,
+    /// Where another process has answered with this key, unless bookings have guarded the key since.
+    pub(crate) twin: Option<SocketAddr>,
+    /// Whether a known epoch without bookings has run since. Until then, only a refused block tells of the twin.
+    pub(crate) is_twin_unguarded: bool,
     signer: Arc<dyn Signer>,
     queue: Sender<PendingSignature>,
     report: Report,
     /// An entry for each block that waits for a signature.
     blocks: BTreeMap<Slot, Arc<()>>,
+}
+
+pub(crate) fn twin_fault(address: SocketAddr) -> SignerFault {
+    SignerFault::KeyInUseTwice(format!("another node answers with it at {address}"))
 }
 
 impl Signing {
@@ -156,9 +165,28 @@ impl Signing {
         let (queue, requests) = crossbeam_channel::unbounded();
         let other_end = SignerQueue { signer: signer.clone(), requests };
         (
-            Self { tenure, stopped_by: None, signer, queue, report, blocks: BTreeMap::new() },
+            Self {
+                tenure,
+                stopped_by: None,
+                twin: None,
+                is_twin_unguarded: false,
+                signer,
+                queue,
+                report,
+                blocks: BTreeMap::new(),
+            },
             other_end,
         )
+    }
+
+    /// Why nothing is signed, as the status tells it.
+    pub(crate) fn fault(&self) -> Option<SignerFault> {
+        let twin = self.twin.filter(|_| self.is_twin_unguarded);
+        self.stopped_by.clone().or_else(|| twin.map(twin_fault))
+    }
+
+    pub(crate) fn forget_twin(&mut self) {
+        (self.twin, self.is_twin_unguarded) = (None, false);
     }
 
     /// Has nothing signed for as long as the node's port `is_taken`.
@@ -171,7 +199,7 @@ impl Signing {
 
     /// Returns the signature, if the signer gives it at once. Otherwise the answer is reported later.
     pub(crate) fn request(&mut self, request: SignRequest) -> Option<VerifiedHeader> {
-        if let Some(fault) = self.stopped_by.clone() {
+        if let Some(fault) = self.stopped_by.clone().or_else(|| self.twin.map(twin_fault)) {
             (self.report)(Answer { request, result: Err(fault) });
             return None;
         }

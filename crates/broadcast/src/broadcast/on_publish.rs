@@ -21,7 +21,7 @@ impl Broadcast {
     /// may have signed any earlier one. The floor never falls below one that was given before. A block of an earlier
     /// slot that is not fully signed yet ends in [`Output::Failed`].
     pub fn allow_signing_from(&mut self, link: &Link, lowest: Slot) {
-        self.guard.floor = self.guard.floor.max(Some(lowest));
+        self.guard.raise_floor(&link.env, lowest);
         self.leader.raise_floor(link.env.lanes().first_place(lowest));
         self.booker.reschedule(&link.env);
         self.pass_on_notices(&link.env);
@@ -42,7 +42,7 @@ impl Broadcast {
     /// place is below the floor or began before this process.
     pub fn may_have_signed(&self, link: &Link, place: Slot) -> Option<bool> {
         let env = &link.env;
-        let is_own = env.lanes().slot_of(place) >= self.guard.floor?
+        let is_own = env.lanes().slot_of(place) >= self.guard.lowest(env)?
             && !env.schedule().had_started_by(place, env.started)
             && self.check_leader(link, place).is_ok();
         is_own.then(|| self.guard.led.contains(place))

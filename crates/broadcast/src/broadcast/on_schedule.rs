@@ -19,9 +19,8 @@ impl Broadcast {
         let before = running(link);
         link.adopt_cluster(Arc::new(cluster));
         if running(link) != before {
-            // The epoch has come late, and has another slot time. A floor that was read off the old clock would be too low.
-            let next = running(link).filter(|&it| Some(it) > before).map(Slot::next);
-            self.guard.floor = self.guard.floor.map(|floor| floor.max(next.unwrap_or(floor)));
+            // The epoch has come late, and has another slot time.
+            self.guard.note_wrong_guess(&link.env);
             self.advance_to(link, link.env.now);
             self.fetcher.follow_clock(link.env.now);
             link.env.expect_blocks();

@@ -89,5 +89,7 @@ pub(crate) fn is_long_over(env: &Env, slot: Slot) -> bool {
 /// Whether the clock has reached `slot`, or the client is remembered to have opened it. A key can sign any number of
 /// other slots.
 pub fn has_taken_place(env: &Env, slot: Slot) -> bool {
-    !env.schedule().may_be_gap(slot) && !env.schedule().is_premature(slot, env.now)
+    let schedule = env.schedule();
+    !schedule.may_be_gap(slot)
+        && (schedule.is_opened_by_client() || env.now >= schedule.live(slot).start)
 }

@@ -3,12 +3,16 @@
 //! A process cannot tell a restored disk from the latest one, nor a clock that is behind from a right one.
 //! So it signs nothing until its client has given it a *floor*, below which slots may have been used. What a disk
 //! records and what the clock shows can then only rule out more.
+//!
+//! A floor that was read off a guessed slot may be too low. So it also rules out the slots that had begun when it was
+//! given. Only that moment is kept, and each check turns it into a slot by the epochs and the clock as they are then.
 
 use std::time::Duration;
 
 use kestrel_link::io::env::Env;
 use kestrel_link::schedule::ScheduleKind;
-use kestrel_link::time::{WallOffset, ms};
+use kestrel_link::schedule::guess::Reading;
+use kestrel_link::time::{Time, WallOffset, ms};
 use kestrel_shred::Slot;
 
 use crate::leader::errors::PublishError;
@@ -18,18 +22,65 @@ use crate::leader::led_slots::LedSlots;
 /// from before its start. A longer wait would idle a node that had merely booted on a fast clock.
 const LONGEST_WAIT: Duration = ms(4000);
 
+/// An instant, and where the wall clock stood then.
+#[derive(Clone, Copy)]
+struct Moment {
+    at: Time,
+    wall: WallOffset,
+}
+
+impl Moment {
+    fn new(env: &Env, at: Time) -> Self {
+        Self { at, wall: env.cluster.clock().wall }
+    }
+
+    /// Whether `slot` starts after this moment only because the clock has been set back since. An earlier process
+    /// may then have signed it, on a disk that is lost.
+    ///
+    /// The clock may instead have been fast at the time. So after a large step the slot counts only if the cluster has
+    /// really reached it.
+    fn has_come_round(self, env: &Env, slot: Slot, is_reached: bool) -> bool {
+        let (then, now) = (env.cluster.clock().with_wall_offset(self.wall), env.cluster.clock());
+        (then.start(slot)..now.start(slot)).contains(&self.at)
+            && (is_reached || now.wall.distance(then.wall) <= LONGEST_WAIT)
+    }
+}
+
 pub(crate) struct SigningGuard {
     /// The highest floor that this process has been given. It counts true slots, since a key has at most one lane in each.
     pub(crate) floor: Option<Slot>,
     /// The slots that this process has signed, and those that an earlier one may have.
     pub(crate) led: LedSlots,
-    /// The wall clock's offset when this process started.
-    wall_at_start: WallOffset,
+    started: Moment,
+    /// The latest moment at which a floor may have been read off a guess.
+    floor_guessed: Option<Moment>,
+    /// When an epoch last showed a guess to be wrong, unless a floor has been given since.
+    corrected: Option<Moment>,
 }
 
 impl SigningGuard {
     pub(crate) fn new(env: &Env) -> Self {
-        Self { floor: None, led: LedSlots::default(), wall_at_start: env.cluster.clock().wall }
+        let (led, started) = (LedSlots::default(), Moment::new(env, env.started));
+        Self { floor: None, led, started, floor_guessed: None, corrected: None }
+    }
+
+    pub(crate) fn raise_floor(&mut self, env: &Env, lowest: Slot) {
+        self.floor = self.floor.max(Some(lowest));
+        let is_guessed = !env.schedule().is_opened_by_client()
+            && env.cluster.reading(env.now) == Reading::Guessed;
+        let guessed = is_guessed.then(|| Moment::new(env, env.now));
+        self.floor_guessed = guessed.or(self.corrected.take()).or(self.floor_guessed);
+    }
+
+    /// Notes that an epoch has moved the running slot. The client may have read the old one, and be about to give it.
+    pub(crate) fn note_wrong_guess(&mut self, env: &Env) {
+        self.corrected = Some(Moment::new(env, env.now));
+    }
+
+    /// The floor, or the first slot after a guess that it may have been read off.
+    pub(crate) fn lowest(&self, env: &Env) -> Option<Slot> {
+        let after_guess = self.floor_guessed.map(|it| env.cluster.clock().next_after(it.at));
+        Some(self.floor?.max(after_guess.unwrap_or_default()))
     }
 
     /// Fails if this process or an earlier one may have signed `place`, which the cluster may be known to `have_reached`.
@@ -42,10 +93,13 @@ impl SigningGuard {
         let slot = env.lanes().slot_of(place);
         if self.led.contains(place) {
             return Err(PublishError::AlreadySigned(place));
-        } else if self.may_precede_start(env, slot, have_reached) {
+        } else if self.started.has_come_round(env, slot, have_reached) {
             return Err(PublishError::BeforeStart(place));
         }
-        let floor = self.floor.ok_or(PublishError::NoSigningFloor)?;
+        let mut floor = self.lowest(env).ok_or(PublishError::NoSigningFloor)?;
+        if self.floor_guessed.is_some_and(|it| it.has_come_round(env, slot, have_reached)) {
+            floor = floor.max(slot.next());
+        }
         let lowest = match (env.schedule().kind(), self.led.ranges().last()) {
             // Views only rise, whereas a clock that was ahead may be corrected.
             (ScheduleKind::Consensus, Some(led)) => {
@@ -57,17 +111,5 @@ impl SigningGuard {
         (place >= lowest)
             .then_some(())
             .ok_or(PublishError::BelowSigningFloor { slot: place, lowest })
-    }
-
-    /// Whether `slot` lies ahead only because the clock has been set back since this process
-    /// started. An earlier process may then have signed it, on a disk that is lost.
-    ///
-    /// The clock may instead have been fast at the start. So after a large step the slot is barred
-    /// only if the cluster has really reached it.
-    fn may_precede_start(&self, env: &Env, slot: Slot, is_reached: bool) -> bool {
-        let (then, now) =
-            (env.cluster.clock().with_wall_offset(self.wall_at_start), env.cluster.clock());
-        let has_come_round = (then.start(slot)..now.start(slot)).contains(&env.started);
-        has_come_round && (is_reached || now.wall.distance(then.wall) <= LONGEST_WAIT)
     }
 }

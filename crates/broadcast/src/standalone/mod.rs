@@ -70,6 +70,8 @@ pub struct Standalone {
     evicted: Vec<BlockRef>,
     /// The slots in memory that have been reported as invalid.
     invalid: BTreeSet<Slot>,
+    /// The latest place in which another leader's block has come without repair. It shows that the clock was right then.
+    confirmed: Slot,
     events: VecDeque<Event>,
 }
 
@@ -97,6 +99,7 @@ impl Standalone {
             overdue: VecDeque::new(),
             evicted: Vec::new(),
             invalid: BTreeSet::new(),
+            confirmed: Slot(0),
             events: VecDeque::new(),
         }
     }
@@ -188,11 +191,23 @@ impl Standalone {
         self.take_outputs();
     }
 
+    /// Takes the time of a call that has none of its own, or that only reads.
+    pub fn follow_time(&mut self, now: Time) {
+        self.at(now, |_, _| ());
+    }
+
     /// Puts a validator set in force, or extends a known one.
     pub fn add_epoch(&mut self, now: Time, spec: EpochSpec) -> Result<(), BadCluster> {
         self.at(now, |broadcast, link| {
-            if spec.first_slot >= link.cluster().kept_from() {
-                let cluster = link.cluster().with_epoch(spec.clone())?;
+            let mut known = Cluster::clone(link.cluster());
+            if !known.schedule().is_opened_by_client()
+                && known.schedule().running_slot(now) <= Some(spec.last_slot)
+            {
+                // Only a fast clock can have had this epoch forgotten.
+                known = known.recalling_epochs_from(spec.first_slot);
+            }
+            if spec.first_slot >= known.kept_from() {
+                let cluster = known.with_epoch(spec.clone())?;
                 if let Some(gained) = link.cluster().gained_by(&spec) {
                     broadcast.enter_epoch(link, cluster, gained.clone());
                     follow_leaders(broadcast, link, gained);
@@ -459,6 +474,9 @@ impl Standalone {
                 (&self.broadcast.ingest.assembly, self.block(block).expect("it was just added"));
             let (repaired, later_wave) =
                 (assembly.was_repaired(block), assembly.needed_later_wave(block));
+            if !repaired && info.signer != self.link.env.public_key {
+                self.confirmed = self.confirmed.max(block.slot);
+            }
             self.events.push_back(Event::Complete { info, sets, repaired, later_wave });
             if let Some(parent) = info.parent.filter(|_| repaired) {
                 self.overdue.truncate(MAX_FETCHES - 1);
@@ -505,8 +523,14 @@ impl Standalone {
             self.broadcast.lose(block);
         }
         self.invalid.retain(|&slot| self.broadcast.ingest.assembly.sets(slot).next().is_some());
-        if let Some(running) = self.link.env.schedule().running(now) {
-            self.at(now, |broadcast, link| broadcast.forget_old_epochs(link, running));
+        let (cluster, schedule) = (self.link.cluster(), self.link.env.schedule());
+        if let Some(running) = schedule.running(now) {
+            // The clock may be fast, so it has epochs forgotten only if there is no room to wait for a block.
+            let reached = match schedule.is_opened_by_client() {
+                true => running,
+                false => self.confirmed.max(cluster.affordable_from(running)).min(running),
+            };
+            self.at(now, |broadcast, link| broadcast.forget_old_epochs(link, reached));
         }
     }
 }

@@ -1,4 +1,4 @@
-//! Which epochs a node without a ledger keeps, and whom it hears, if its lanes do not move together (D9).
+//! Which epochs a node without a ledger keeps, and whom it hears, if its lanes do not move together or its clock is wrong (D9).
 
 use std::ops::Range;
 
@@ -6,6 +6,7 @@ use kestrel_link::cluster::epoch::EpochSpec;
 use kestrel_link::cluster::opening::OpenError;
 use kestrel_link::cluster::{Cluster, KEPT_EPOCHS, ValidatorFile};
 use kestrel_link::schedule::ScheduleKind;
+use kestrel_link::time::WallOffset;
 use kestrel_shred::{Lanes, Slot};
 
 use crate::net::transports::*;
@@ -139,4 +140,51 @@ fn a_node_that_starts_long_after_a_validator_has_left_does_not_hear_it() {
         net.run(1000);
         assert_eq!(hears_the_leaver(&net), is_heard, "from slot {first_opened}");
     }
+}
+
+/// Slot `slot` as an epoch that node 1 leads.
+fn lone_slot(slot: u64) -> EpochSpec {
+    let spec = EpochSpec::new(Slot(slot)..=Slot(slot), vec![validator(0, 1), validator(1, 1)]);
+    EpochSpec { leaders: vec![key(1).public()], ..spec }
+}
+
+/// Two nodes on the clock, which hold an epoch for each slot before `end`.
+fn on_the_clock(end: u64) -> Net {
+    let mut net = Net::new(ValidatorFile { last_slot: Some(Slot(0)), ..file([1; 2]) }, AMPLE);
+    for node in &mut net.nodes {
+        (1..end).for_each(|slot| node.core.add_epoch(net.now, lone_slot(slot)).unwrap());
+    }
+    net
+}
+
+fn be_an_hour_fast_for_a_moment(net: &mut Net) {
+    for ahead_ms in [3_600_000, 0] {
+        net.nodes[0].core.set_wall_offset(net.now, WallOffset::from_ms(ahead_ms));
+        net.run(2000);
+    }
+}
+
+// Bug 3358.
+#[test]
+fn epochs_are_forgotten_as_blocks_come_and_not_by_a_fast_clock() {
+    let mut net = on_the_clock(200);
+    be_an_hour_fast_for_a_moment(&mut net);
+    assert_eq!(cluster(&net).epochs().len(), 200);
+    net.run_to_slot(100);
+    net.publish(1, 100, b"block");
+    net.run(2000);
+    assert_eq!(cluster(&net).kept_from(), Slot(100 - KEPT_EPOCHS as u64));
+}
+
+// Bug 3358.
+#[test]
+fn without_blocks_only_so_many_epochs_are_kept_and_the_coming_ones_can_be_given_again() {
+    let mut net = on_the_clock(4300);
+    be_an_hour_fast_for_a_moment(&mut net);
+    assert_eq!(cluster(&net).epochs().len(), 4096 + KEPT_EPOCHS + 1);
+    (1..300).for_each(|slot| net.nodes[0].core.add_epoch(net.now, lone_slot(slot)).unwrap());
+    net.run_to_slot(20);
+    let block = net.publish(1, 20, b"block");
+    net.run(1000);
+    assert!(net.nodes[0].has_delivered(block, b"block", 1));
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use kestrel_api::{Client, Code};
 use kestrel_node::{
-    Config, NotReady, Slot, Transport, ValidatorFile, read_key_file, read_validator_file,
+    Config, EpochSpec, NotReady, Slot, Transport, ValidatorFile, read_key_file, read_validator_file,
 };
 use rustix::process::Signal;
 
@@ -108,6 +108,27 @@ async fn the_floor_of_now_goes_by_the_peers_if_the_nodes_clock_is_behind_and_nee
     config.clock_offset = Some(Box::new(|| 1_000_000));
     let peer = Transport::start(config).unwrap();
     let true_slot = peer.status().await.unwrap().slot;
+    net.at(0, "allow-signing --now").ok();
+    assert!(client.status().await.unwrap().signing_floor > true_slot);
+}
+
+// Bugs 3208 and 3015.
+#[tokio::test]
+async fn the_floor_of_now_is_not_read_off_a_slot_that_no_known_epoch_governs() {
+    let mut net = Devnet::init(2, 0);
+    let mut file: ValidatorFile = toml::from_str(&net.text("validators.toml")).unwrap();
+    (file.last_slot, file.genesis_unix_ms) = (Some(Slot(9)), file.genesis_unix_ms - 600_000);
+    net.write("validators.toml", toml::to_string(&file).unwrap());
+    (0..2).for_each(|node| net.start(node));
+    let client = net.up(0).await;
+    net.at(0, "allow-signing --now").says(1, "kestrel add-epoch");
+    net.at(0, "allow-signing 99999999").says(2, "kestrel add-epoch");
+    assert!(client.status().await.unwrap().signing_floor <= Some(Slot(0)));
+
+    let mut epoch = EpochSpec::new(Slot(10)..=Slot(1 << 30), file.validators);
+    (epoch.slot_ms, epoch.start_unix_ms) = (Some(200), Some(file.genesis_unix_ms + 4000));
+    client.add_epoch(epoch).await.unwrap();
+    let true_slot = client.status().await.unwrap().slot;
     net.at(0, "allow-signing --now").ok();
     assert!(client.status().await.unwrap().signing_floor > true_slot);
 }

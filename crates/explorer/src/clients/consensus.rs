@@ -41,7 +41,7 @@ fn begin(world: &Rc<World>, slot: Slot) {
     world.note(None, Weight::Detail, format!("slot {slot} begins, led by {leader}"));
     for client in clients(world).map(|client| client.in_lane_of(slot)) {
         if world.plan.is_clock() {
-            client.model().expect_verdict(world.now(), slot);
+            client.model().note_begun(&world.plan, world.now(), slot);
         }
         client.spawn(async move |client| engine::enter(&client, slot).await);
     }

@@ -88,7 +88,8 @@ impl NodeModel {
             PublishError::NotReady => plan.is_clock() && !attempt.was_ready,
             PublishError::NoSigningFloor => !attempt.has_floor,
             PublishError::BelowSigningFloor { lowest, .. } => {
-                slot < *lowest && Some(*lowest) <= attempt.floor_asked.max(self.stored.floor_asked)
+                let is_asked = Some(*lowest) <= attempt.floor_asked.max(self.stored.floor_asked);
+                slot < *lowest && (is_asked || self.may_have_guessed_floor_in(plan, slot))
             }
             PublishError::NoEpoch(_) => !attempt.had_epoch,
             PublishError::AlreadySigned(_) => self.attempts[&slot] > 1 || self.may_bar_gap(slot),
@@ -110,6 +111,14 @@ impl NodeModel {
             }
             _ => false,
         }
+    }
+
+    /// Whether `slot` had begun when a floor was given, at a time that the validator file does not govern (S3).
+    fn may_have_guessed_floor_in(&self, plan: &Plan, slot: Slot) -> bool {
+        let later = plan.epochs.get(1).map(|it| plan.lanes.first_place(it.first_slot));
+        // A call waits for the node's next turn.
+        let given_by = self.running.floor_at + ms(1);
+        plan.is_clock() && later.is_some_and(|it| plan.slot_start(it.max(slot)) <= given_by)
     }
 
     /// The most ranges of signed slots that can begin above the root. A full record gives up the gaps

@@ -2,7 +2,10 @@
 //! Reports go by the schedule alone, so they also cover a node that hears nothing. On the clock every
 //! slot has a deadline. If slots follow consensus, only those that the client has opened have one.
 //!
-//! A report cannot be taken back, so a step of the wall clock is not believed at once. A clock is
+//! A report cannot be taken back, so it never goes by a guess: a slot whose epoch is unknown waits for that epoch, for
+//! a later one, or for the root to pass it.
+//!
+//! For the same reason, a step of the wall clock is not believed at once. A clock is
 //! *confirmed* by a broadcast block that arrives when that clock says it should. The new clock is
 //! adopted as soon as the latest block confirms it, or else when it has not stepped again for some
 //! time. Until then, reports go by the old clock if recent blocks confirmed that clock, and otherwise
@@ -63,7 +66,7 @@ impl Progress {
 }
 
 pub struct Deadlines {
-    /// The clock that the reports go by.
+    /// The clock that the reports go by: the [latest](Schedule::latest) that the known epochs allow.
     clock: SlotClock,
     /// The slot of the last block that confirmed `clock`, and when it came.
     confirmed_by: Option<(Slot, Time)>,
@@ -78,7 +81,7 @@ pub struct Deadlines {
     lanes: PerLane<Progress>,
     /// The earliest `next` of any lane.
     next: Slot,
-    /// The slots that the client has opened and whose deadlines have not passed, with those deadlines.
+    /// The slots that the client has opened and whose deadlines have not passed, with those deadlines, the earliest first.
     opened: VecDeque<(Time, Slot)>,
     /// The slots that are complete or invalid, among the live ones and those above the root that
     /// were jumped over.
@@ -91,14 +94,15 @@ impl Deadlines {
         let forks = recovered.blocks.iter().map(|info| info.block.slot);
         let rooted = recovered.recently_rooted.iter().map(|info| info.block.slot);
         let settled = forks.chain(rooted).collect();
-        let (clock, schedule, lanes) = (env.cluster.clock().clone(), env.schedule(), env.lanes());
+        let (clock, schedule, lanes) = (env.schedule().latest(), env.schedule(), env.lanes());
         let is_clock = schedule.kind().is_clock();
         let progress = PerLane::new(lanes, |lane| {
             let is_own = |block: BlockRef| lanes.lane_of(block.slot) == lane;
             let after = |block: BlockRef| lanes.slot_of(block.slot).next();
-            // A root from the future shows that the clock is slow, and that its slots have been judged.
+            // A root from the future shows that the clock is slow or an epoch is lacking, and that its slots have been judged.
             let root = recovered.roots.iter().copied().find(|&root| is_own(root));
-            let future_root = root.filter(|root| schedule.is_premature(root.slot, env.now));
+            let future_root =
+                root.filter(|root| Some(root.slot) > schedule.latest_certain(env.now));
             let next = future_root.map_or(clock.first_undue(env.now), after);
             // Damage may have kept the store from reading the chain as far back as those deadlines.
             let earliest = recovered.recently_rooted.iter().find(|info| is_own(info.block));
@@ -160,7 +164,8 @@ impl Deadlines {
             |it: BlockInfo| it.block.slot > slot && it.parent.map(|it| it.slot) < Some(slot);
         if !forks.is_final(slot) {
             self.opened.retain(|&(_, opened)| opened != slot);
-            self.opened.push_back((env.schedule().missing_at(slot), slot));
+            let due = env.schedule().missing_at(slot);
+            self.opened.insert(self.opened.partition_point(|it| it.0 <= due), (due, slot));
             self.settled.extend((forks.versions(slot) > 0).then_some(slot));
         } else if forks.first_rooted_from(slot).or(stored).is_some_and(skips_it) {
             self.report(out, forks, slot);
@@ -184,7 +189,7 @@ impl Deadlines {
         }
         let lanes = env.lanes();
         let (lane, root_slot) = (lanes.lane_of(root), lanes.slot_of(root));
-        let end = env.schedule().running_slot(env.now).unwrap_or_default().min(root_slot);
+        let end = env.schedule().soonest().slot_at(env.now).unwrap_or_default().min(root_slot);
         self.report_jumped(out, forks, lane, root_slot);
         let is_reached = |slot| slot <= root && lanes.lane_of(slot) == lane;
         let passed = self.opened.iter().filter(|&&(_, slot)| is_reached(slot) && slot != root);
@@ -226,32 +231,31 @@ impl Deadlines {
     }
 
     pub fn schedule(&self, env: &Env) -> Schedule {
-        env.schedule().with_clock(self.clock.clone())
+        env.schedule().with_clock(env.cluster.clock().with_wall_offset(self.clock.wall))
     }
 
-    /// Takes the slot times of a new epoch. If that has come late, the reports go on from where they should now be.
-    pub fn follow_slot_times(&mut self, env: &Env, forks: &Forks) {
-        let clock = env.cluster.clock().with_wall_offset(self.clock.wall);
+    /// Takes the slot times of a new epoch. If that has come late, the reports that have waited for it are made. The older
+    /// ones wait for the root, as after a step.
+    pub fn follow_slot_times(&mut self, env: &Env, out: &mut Actions, forks: &Forks) {
+        let clock = self.schedule(env).latest();
         let before = std::mem::replace(&mut self.clock, clock).first_undue(env.now);
-        let undue = self.clock.first_undue(env.now);
-        if undue == before || env.schedule().is_opened_by_client() {
+        if self.clock.first_undue(env.now) == before || env.schedule().is_opened_by_client() {
             return;
         }
         let resume_at = self.clock.first_undue(env.started.max(env.now - CONFIRMED_LOOKBACK));
         self.settled.extend(forks.iter().map(|(info, _)| info.block.slot));
         for lane in env.lanes().iter() {
-            let unrooted =
-                forks[lane].root().map_or(Slot(0), |it| env.lanes().slot_of(it.slot).next());
-            self.lanes[lane].resume(undue.max(unrooted), resume_at);
+            self.lanes[lane].resume(Slot(u64::MAX), resume_at);
         }
         self.next = earliest(&self.lanes);
+        self.tick(env, out, forks);
     }
 
     /// Notes that the wall clock has stepped since the node `last_ran`. A small step, or one that
     /// undoes the last, is adopted at once.
     pub fn follow_clock(&mut self, env: &Env, out: &mut Actions, forks: &Forks, last_ran: Time) {
         if env.cluster.clock().wall.distance(self.clock.wall) <= CLOCK_TOLERANCE {
-            (self.clock, self.stepped) = (env.cluster.clock().clone(), None);
+            (self.clock, self.stepped) = (env.schedule().latest(), None);
             return;
         }
         self.stepped = Some(self.stepped.take().map_or(last_ran, |it| it.start)..env.now);
@@ -290,7 +294,7 @@ impl Deadlines {
         if self.ahead_at.is_some() && step > CONFIRMED_LOOKBACK {
             waiting_since = waiting_since.max(env.now - CONFIRMED_LOOKBACK);
         }
-        let before = std::mem::replace(&mut self.clock, env.cluster.clock().clone());
+        let before = std::mem::replace(&mut self.clock, env.schedule().latest());
         let after_step = self.clock.slot_at(stepped.start).unwrap_or_default();
         let since = (env.now - lookback).min(waiting_since);
         let resume_at = self.clock.first_undue(env.started.max(since));

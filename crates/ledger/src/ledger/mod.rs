@@ -191,7 +191,7 @@ impl Ledger {
     /// The slots that have begun or are about to, and that the client is still to be told are complete, invalid or
     /// missing.
     pub fn undecided_slots(&self, link: &Link, now: Time) -> impl Iterator<Item = Slot> {
-        let last = self.reporting_schedule(link).clock().latest_live(now).unwrap_or_default();
+        let last = self.reporting_schedule(link).latest().latest_live(now).unwrap_or_default();
         self.deadlines.pending(now, last).filter(|&slot| !self.forks.is_final(slot))
     }
 

@@ -94,7 +94,7 @@ impl Ledger {
         spec: EpochSpec,
         gained: RangeInclusive<Slot>,
     ) {
-        self.deadlines.follow_slot_times(&link.env, &self.forks);
+        self.deadlines.follow_slot_times(&link.env, &mut self.out, &self.forks);
         self.void_usurpers(link, broadcast, gained.clone());
         self.records.add_epoch(spec);
         self.update_readiness(link);

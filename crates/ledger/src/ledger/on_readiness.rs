@@ -21,6 +21,13 @@ impl Ledger {
         })
     }
 
+    /// Tells the client if the last epoch has ended since the last tick.
+    pub fn follow_end_of_epochs(&mut self, link: &Link) {
+        if self.readiness.ready() != self.readiness(link, link.env.now) {
+            self.update_readiness(link);
+        }
+    }
+
     /// Whether the node is current, or else why not.
     pub fn currency(&self, now: Time) -> Result<(), NotCurrent> {
         self.readiness.current(now)

@@ -20,7 +20,7 @@ mod written;
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use kestrel_shred::{BlockInfo, BlockRef, ClusterId, Header, Lane, Lanes, PublicKey, Slot};
@@ -34,7 +34,7 @@ use crate::cluster::settings::{BadSettings, Settings};
 use crate::cluster::timing::Timing;
 pub use crate::cluster::unresolved::Unresolved;
 use crate::schedule::Schedule;
-use crate::time::{SlotClock, SlotTime, Time, WallOffset, ms};
+use crate::time::{SlotClock, Time, WallOffset, ms};
 use crate::wire::message::Digests;
 use crate::wire::packet::KeyPrefix;
 
@@ -44,9 +44,9 @@ pub const MAX_WAITING_EPOCHS: usize = 64;
 /// A node keeps the epoch of its root, all later ones, and at least this many before.
 pub const KEPT_EPOCHS: usize = 64;
 
-/// The epochs that are kept only for a lane that lags have at most this many members in all, which take about 25 MB.
+/// The epochs that are kept only for a lane that lags, or for want of blocks, have at most this many members in all, which take about 25 MB.
 /// An epoch counts as at least `LEAST_MEMBERS`, so they are at most 4,096.
-const MEMBERS_KEPT_FOR_LANES: usize = 1 << 17;
+const EXTRA_MEMBERS_KEPT: usize = 1 << 17;
 const LEAST_MEMBERS: usize = 32;
 
 /// The largest block that any cluster may allow.
@@ -185,7 +185,7 @@ impl Cluster {
             genesis,
             slot_len: ms(slot_ms.into()),
             wall: WallOffset(0),
-            times: timing.slot_times(&[])?,
+            times: timing.usual_times(),
         };
         let empty = Self {
             id: file.cluster,
@@ -217,6 +217,16 @@ impl Cluster {
     /// later end is extended. With any other end it changes nothing, and nor does an epoch that begins before
     /// [`Self::kept_from`]. A fault in a single validator's entry never makes this fail: see [`EpochSpec::bad_entries`].
     pub fn with_epoch(&self, spec: EpochSpec) -> Result<Self, BadCluster> {
+        let (first, next) = (spec.first_slot, self.with_taken_epoch(spec)?);
+        let place = next.position_of(first);
+        if place > 0 && next.epochs.len() > self.epochs.len() {
+            self.timing.check_start(next.epochs[place].spec(), next.epochs[place - 1].spec())?;
+        }
+        Ok(next)
+    }
+
+    /// The same without the check of an epoch that names no start, which a store may hold from an earlier release.
+    fn with_taken_epoch(&self, spec: EpochSpec) -> Result<Self, BadCluster> {
         if self.is_fixed() {
             return Err(BadCluster::FixedSet);
         } else if spec.last_slot == EpochSpec::NO_END {
@@ -241,7 +251,7 @@ impl Cluster {
         stored.iter().try_fold(self.clone(), |cluster, spec| match spec.first_slot {
             Slot(0) if cluster.is_fixed() && spec.last_slot > Slot(0) => Err(BadCluster::FixedSet),
             Slot(0) => cluster.with_end(0, spec.last_slot),
-            _ => cluster.with_epoch(spec.clone()),
+            _ => cluster.with_taken_epoch(spec.clone()),
         })
     }
 
@@ -259,8 +269,8 @@ impl Cluster {
 
     /// Sets the clock by the epochs, or fails if one does not start when the one before it ends.
     fn follow_slot_times(&mut self) -> Result<(), BadCluster> {
-        let times: Arc<[SlotTime]> = self.timing.slot_times(&self.epochs)?;
-        self.schedule = self.schedule.with_clock(SlotClock { times, ..self.clock().clone() });
+        let (likely, bounds) = self.timing.slot_times(&self.epochs)?;
+        self.schedule.set_times(likely, bounds);
         Ok(())
     }
 
@@ -332,6 +342,11 @@ impl Cluster {
         next
     }
 
+    /// This cluster, ready to be given the forgotten epochs from `slot` on again.
+    pub fn recalling_epochs_from(&self, slot: Slot) -> Self {
+        Self { kept_from: self.kept_from.min(slot), ..self.clone() }
+    }
+
     /// The first slot whose epoch has not been forgotten.
     pub fn kept_from(&self) -> Slot {
         self.kept_from
@@ -357,12 +372,23 @@ impl Cluster {
             let may_go_on = self.epochs[ahead..].iter().any(|it| it.leads(lane));
             may_go_on.then(|| self.position_of(reached.unwrap_or_default()))
         });
+        self.affordable(positions.fold(end, usize::min)..end)
+    }
+
+    /// The earliest place from which a node can afford to keep the epochs up to that of the `running` one.
+    pub fn affordable_from(&self, running: Slot) -> Slot {
+        let end = self.position_of(self.lanes().slot_of(running));
+        self.lanes().first_place(self.epochs[end - self.affordable(0..end)].spec().first_slot)
+    }
+
+    /// How many of the last epochs at these positions may be kept beyond the usual ones.
+    fn affordable(&self, positions: Range<usize>) -> usize {
         let mut members = 0;
         let fits = |epoch: &&Arc<Epoch>| {
             members += epoch.members().len().max(epoch.spec().leaders.len()).max(LEAST_MEMBERS);
-            members <= MEMBERS_KEPT_FOR_LANES
+            members <= EXTRA_MEMBERS_KEPT
         };
-        self.epochs[positions.fold(end, usize::min)..end].iter().rev().take_while(fits).count()
+        self.epochs[positions].iter().rev().take_while(fits).count()
     }
 
     /// The validators that no kept epoch lists, and that are no longer heard.

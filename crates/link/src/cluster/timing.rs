@@ -1,11 +1,13 @@
 //! When the slots of each epoch are. An epoch that names its slot time also names its start, so that it needs no earlier one.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use kestrel_shred::Slot;
 
 use crate::cluster::epoch::{Epoch, EpochSpec};
 use crate::cluster::{BadCluster, MIN_SLOT_MS};
+use crate::schedule::guess::Bounds;
 use crate::time::{SlotTime, Time, ms};
 
 /// What the validator file says, and so what holds in an epoch that says nothing.
@@ -26,6 +28,12 @@ struct Line {
 impl Line {
     fn at(self, slot: Slot) -> i128 {
         self.at_slot_0 + i128::from(slot.0) * i128::from(self.slot_ms)
+    }
+
+    /// The line of the shortest slots that meets this one at the start of `slot`.
+    fn shortest_through(self, slot: Slot) -> Self {
+        let at_slot_0 = self.at(slot) - i128::from(slot.0) * i128::from(MIN_SLOT_MS);
+        Self { at_slot_0, slot_ms: MIN_SLOT_MS }
     }
 
     fn from(self, first_slot: Slot) -> SlotTime {
@@ -67,27 +75,65 @@ impl Timing {
         }
     }
 
-    /// The slot times that these `epochs` give, from slot 0 on. The slots of epochs that are not known share the time
-    /// between those that are.
-    pub(super) fn slot_times(self, epochs: &[Arc<Epoch>]) -> Result<Arc<[SlotTime]>, BadCluster> {
+    /// Fails if `spec` names no start, although the slots `before` it have left the validator file's times. After a gap,
+    /// the unknown epochs could make up the difference, and the right ones would then be refused.
+    pub(super) fn check_start(
+        self,
+        spec: &EpochSpec,
+        before: &EpochSpec,
+    ) -> Result<(), BadCluster> {
+        let (first, usual, line) = (spec.first_slot, self.usual_line(), self.line(before));
+        let (starts, due) = (usual.at(first), line.at(first));
+        let is_plain = spec.slot_ms.is_none() && spec.start_unix_ms.is_none();
+        match is_plain && starts != due {
+            true => Err(BadCluster::WrongStart { first, starts, due }),
+            false => Ok(()),
+        }
+    }
+
+    /// The validator file's slot time, from slot 0 on.
+    pub(super) fn usual_times(self) -> Arc<[SlotTime]> {
+        [self.usual_line().from(Slot(0))].into()
+    }
+
+    /// The likely slot times that these `epochs` give, from slot 0 on, and their bounds. In the first, the slots of epochs
+    /// that are not known share the time between those that are.
+    pub(super) fn slot_times(
+        self,
+        epochs: &[Arc<Epoch>],
+    ) -> Result<(Arc<[SlotTime]>, Bounds), BadCluster> {
         let (mut line, mut end) = (self.usual_line(), Slot(0));
-        let mut times = vec![line.from(end)];
+        let [mut likely, mut soonest, mut latest] = [(); 3].map(|()| vec![line.from(end)]);
         for spec in epochs.iter().map(|epoch| epoch.spec()) {
             let (next, first) = (self.line(spec), spec.first_slot);
+            let (gap, time) = (i128::from(first.0 - end.0), next.at(first) - line.at(end));
             if next != line {
-                let (gap, time) = (i128::from(first.0 - end.0), next.at(first) - line.at(end));
                 if time < gap * i128::from(MIN_SLOT_MS) || (gap == 0 && time > 0) {
                     let (starts, due) = (next.at(first), line.at(first));
                     return Err(BadCluster::WrongStart { first, starts, due });
                 }
                 if gap > 0 && time != gap * i128::from(line.slot_ms) {
-                    let slot_len = std::time::Duration::from_nanos((time * 1_000_000 / gap) as u64);
-                    times.push(SlotTime { slot_len, ..line.from(end) });
+                    let slot_len = Duration::from_nanos((time * 1_000_000 / gap) as u64);
+                    likely.push(SlotTime { slot_len, ..line.from(end) });
                 }
-                times.push(next.from(first));
+                likely.push(next.from(first));
+            }
+            if gap > 0 {
+                // All slots of the gap are as short as can be, except its last or its first.
+                soonest.push(line.shortest_through(end).from(end));
+                latest.push(SlotTime { slot_len: Duration::MAX, ..line.from(end) });
+                latest.push(next.shortest_through(first).from(end.next()));
+            }
+            if gap > 0 || next != line {
+                soonest.push(next.from(first));
+                latest.push(next.from(first));
             }
             (line, end) = (next, spec.last_slot.next());
         }
-        Ok(times.into())
+        if epochs.last().is_some_and(|it| it.spec().last_slot != EpochSpec::NO_END) {
+            soonest.push(line.shortest_through(end).from(end));
+            latest.push(SlotTime { slot_len: Duration::MAX, ..line.from(end) });
+        }
+        Ok((likely.into(), Bounds { soonest: soonest.into(), latest: latest.into() }))
     }
 }

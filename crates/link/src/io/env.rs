@@ -123,7 +123,8 @@ impl Env {
     /// Opens `slot` under `leader`. Returns whether it was not open yet.
     pub fn open(&mut self, slot: Slot, leader: PublicKey) -> bool {
         let (now, lanes) = (self.now, self.lanes());
-        let open = |it: &mut Openings| it.open(now, lanes.slot_of(slot), leader);
+        let len = self.cluster.epoch(slot).slot_len();
+        let open = |it: &mut Openings| it.open(now, lanes.slot_of(slot), leader, len);
         self.change_openings(lanes.lane_of(slot), open) == Some(true)
     }
 

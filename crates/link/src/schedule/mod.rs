@@ -8,6 +8,7 @@
 //!
 //! A schedule takes and gives [places](Lanes::place), while the clock and the openings count true slots.
 
+pub mod guess;
 pub mod openings;
 
 use std::ops::{Range, RangeInclusive};
@@ -17,8 +18,9 @@ use std::time::Duration;
 use kestrel_shred::{Lane, Lanes, PerLane, PublicKey, Slot};
 use serde::{Deserialize, Serialize};
 
+use self::guess::Bounds;
 use self::openings::Openings;
-use crate::time::{LIVE_AFTER_END, SlotClock, Time};
+use crate::time::{LIVE_AFTER_END, SlotClock, SlotTime, Time, missing_after};
 
 /// What opens the slots of a cluster.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,6 +52,7 @@ impl ScheduleKind {
 pub struct Schedule {
     /// Under consensus only its `slot_len` matters, as the time that a block may take to send.
     clock: SlotClock,
+    bounds: Bounds,
     /// `None` if the wall clock opens the slots.
     openings: Option<Arc<PerLane<Arc<Openings>>>>,
     /// The latest slot that the client has opened, or has named a root in, in any lane.
@@ -63,6 +66,7 @@ impl Schedule {
     pub(crate) fn new(kind: ScheduleKind, clock: SlotClock, lanes: Lanes) -> Self {
         let openings = || Arc::new(PerLane::new(lanes, |_| Arc::new(Openings::new(lanes))));
         Self {
+            bounds: Bounds { soonest: clock.times.clone(), latest: clock.times.clone() },
             clock,
             openings: (kind == ScheduleKind::Consensus).then(openings),
             latest: None,
@@ -94,6 +98,7 @@ impl Schedule {
         if self.openings.is_some() { ScheduleKind::Consensus } else { ScheduleKind::Clock }
     }
 
+    /// The slot clock, which [guesses](guess) at the slots that no known epoch governs.
     pub fn clock(&self) -> &SlotClock {
         &self.clock
     }
@@ -101,6 +106,10 @@ impl Schedule {
     /// The same schedule, under another reading of the wall clock.
     pub fn with_clock(&self, clock: SlotClock) -> Self {
         Self { clock, ..self.clone() }
+    }
+
+    pub(crate) fn set_times(&mut self, likely: Arc<[SlotTime]>, bounds: Bounds) {
+        (self.clock.times, self.bounds) = (likely, bounds);
     }
 
     /// Changes the openings of `lane`; `None` if the wall clock opens the slots.
@@ -143,7 +152,7 @@ impl Schedule {
     pub fn end(&self, slot: Slot) -> Time {
         match self.locate(slot) {
             (None, slot) => self.clock.end(slot),
-            (Some(openings), slot) => openings.times(slot).end(self.clock.slot_len),
+            (Some(openings), slot) => openings.times(slot).end(),
         }
     }
 
@@ -156,12 +165,21 @@ impl Schedule {
         }
     }
 
+    /// When the client opened `slot`, or passed it over; `None` if the wall clock opens the slots.
+    pub fn opened_at(&self, slot: Slot) -> Option<Time> {
+        let (openings, slot) = self.locate(slot);
+        Some(openings?.times(slot).opened)
+    }
+
     /// When a node that has not completed `slot` reports it missing (T1).
     pub fn missing_at(&self, slot: Slot) -> Time {
         // A shred may be late by any amount, so the report does not count from the first one.
         match self.locate(slot) {
-            (None, slot) => self.clock.missing_at(slot),
-            (Some(openings), slot) => openings.times(slot).opened + self.clock.missing_after(),
+            (None, slot) => self.latest().missing_at(slot),
+            (Some(openings), slot) => {
+                let times = openings.times(slot);
+                times.opened + missing_after(times.len)
+            }
         }
     }
 
@@ -206,8 +224,17 @@ impl Schedule {
 
     /// The latest slot of which an honest node can have a block by `now`. Only a clock limits that.
     pub fn latest_possible(&self, now: Time) -> Option<Slot> {
+        self.latest_live_by(&self.soonest(), now)
+    }
+
+    /// The same, of the slots that are sure to have become live.
+    pub fn latest_certain(&self, now: Time) -> Option<Slot> {
+        self.latest_live_by(&self.latest(), now)
+    }
+
+    fn latest_live_by(&self, clock: &SlotClock, now: Time) -> Option<Slot> {
         match &self.openings {
-            None => Some(self.lanes.last_place(self.clock.latest_live(now)?)),
+            None => Some(self.lanes.last_place(clock.latest_live(now)?)),
             Some(_) => Some(Slot(u64::MAX)),
         }
     }
@@ -313,9 +340,9 @@ impl Schedule {
         }
     }
 
-    /// Whether no honest node can have a block of `slot` yet. Only a clock can rule that out.
+    /// Whether no honest node can have a block of `slot` yet, whatever the unknown epochs say. Only a clock can rule that out.
     pub fn is_premature(&self, slot: Slot, now: Time) -> bool {
-        self.openings.is_none() && now < self.live(slot).start
+        self.openings.is_none() && now < self.soonest().live(self.lanes.slot_of(slot)).start
     }
 
     /// Whether the clock shows that `slot` had started by `time`. When the client opened a slot

@@ -34,6 +34,8 @@ pub(super) struct SlotTimes {
     pub(super) start: Time,
     /// When a later slot was opened or rooted.
     passed: Time,
+    /// The slot time of its own epoch.
+    pub(super) len: Duration,
 }
 
 impl SlotTimes {
@@ -41,11 +43,11 @@ impl SlotTimes {
     const UNOPENED: Self = Self::skipped_at(Time::NEVER);
 
     const fn skipped_at(time: Time) -> Self {
-        Self { opened: time, start: time, passed: time }
+        Self { opened: time, start: time, passed: time, len: Duration::ZERO }
     }
 
-    pub(super) fn end(self, slot_len: Duration) -> Time {
-        self.passed.min(self.start + slot_len)
+    pub(super) fn end(self) -> Time {
+        self.passed.min(self.start + self.len)
     }
 }
 
@@ -79,15 +81,15 @@ impl Openings {
         Self { capacity: REMEMBERED_SLOTS / lanes.shares(), ..Self::default() }
     }
 
-    /// Opens `slot`, unless it is open already. Returns whether it did. A slot that
+    /// Opens `slot` for `len`, unless it is open already. Returns whether it did. A slot that
     /// the root has reached is passed at once, and is live only so that this node can still relay
     /// the shreds that it has kept.
-    pub fn open(&mut self, now: Time, slot: Slot, leader: PublicKey) -> bool {
+    pub fn open(&mut self, now: Time, slot: Slot, leader: PublicKey, len: Duration) -> bool {
         if self.slots.contains_key(&slot) {
             return false;
         }
         let passed = if self.is_rooted(slot) { now } else { Time::NEVER };
-        let times = SlotTimes { opened: now, start: now, passed };
+        let times = SlotTimes { opened: now, start: now, passed, len };
         self.pass(now, slot);
         // Room is made first, so that even the lowest slot is remembered while its opening takes effect.
         while self.is_full()
@@ -245,9 +247,9 @@ mod tests {
     #[test]
     fn a_slot_is_remembered_for_as_long_as_it_is_live() {
         let (mut openings, leader) = (Openings::new(Lanes::new(16).unwrap()), PublicKey([1; 32]));
-        (0..1100).for_each(|slot| _ = openings.open(Time(1), Slot(slot), leader));
+        (0..1100).for_each(|slot| _ = openings.open(Time(1), Slot(slot), leader, ms(400)));
         assert_eq!(openings.leader(Slot(0)), Some(&leader));
-        openings.open(Time(1) + LIVE_AFTER_END, Slot(1100), leader);
+        openings.open(Time(1) + LIVE_AFTER_END, Slot(1100), leader, ms(400));
         assert!(openings.opened_from(Slot(0)).eq((77..=1100).map(Slot)));
     }
 }

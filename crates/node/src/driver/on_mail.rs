@@ -77,6 +77,7 @@ impl<H: Host> Core<H> {
                 answer(reply, opened.map_err(Error::from));
             }
             Command::AllowSigningFrom(lowest, reply) => {
+                self.protocol.follow_time(now);
                 self.protocol.allow_signing_from(lowest);
                 self.answer_once_saved(Awaited::InstructionsSaved, reply);
             }
@@ -116,9 +117,10 @@ impl<H: Host> Core<H> {
             }
             Command::GetCluster(reply) => answer(reply, Ok(self.protocol.cluster().clone())),
             Command::GetStatus(key, view, reply) => {
+                self.protocol.follow_time(now);
                 let address = self.host.address();
                 let status = Status::of(&self.protocol, view, key, address, now, self.wall_time());
-                let signer_fault = self.signing.stopped_by.clone().or(status.signer_fault);
+                let signer_fault = self.signing.fault().or(status.signer_fault);
                 let mut warnings = self.warnings.list(now);
                 warnings.extend(self.tenure_warning());
                 let status = Status { warnings, signer_fault, ..status };

@@ -51,6 +51,7 @@ impl<H: Host> Core<H> {
         }
         if tenure.is_validator() != was_validator {
             self.signing.stopped_by = None;
+            self.signing.forget_twin();
         }
         Ok(())
     }

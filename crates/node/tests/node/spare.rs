@@ -508,6 +508,39 @@ fn two_nodes_with_one_key_that_books_warn_of_each_other_and_the_one_that_is_left
     });
 }
 
+// Bug 3361.
+#[test]
+fn a_twin_that_was_heard_before_the_epoch_came_stops_a_node_only_if_that_epoch_does_not_book() {
+    for books_slots in [true, false] {
+        run(async {
+            let mut rig = Rig::until(9, 2);
+            rig.keys.extend([generate_key(), generate_key()]);
+            rig.file.schedule = ScheduleKind::Consensus;
+            let mut epoch = rig.epoch(10, 0);
+            epoch.validators[0].books_slots = books_slots;
+            let (old, peer) = (start(config(&rig, 0)).await?, start(config(&rig, 1)).await?);
+            old.allow_signing_from(Slot(0)).await?;
+            let hosts = Hosts { spare: peer.clone(), rig, old, peer };
+            let copy = hosts.copy(true).await?;
+            for node in [&hosts.old, &copy] {
+                node.open_slot(Slot(1), node.key()).await?;
+            }
+            while copy.status().await?.signer_fault.is_none()
+                || hosts.old.status().await?.signer_fault.is_none()
+            {
+                pause().await;
+            }
+            copy.shutdown().await;
+            hosts.old.add_epoch(epoch.clone()).await?;
+            hosts.peer.add_epoch(epoch).await?;
+            match books_slots {
+                true => hosts.publish(&hosts.old, 20).await.map(drop),
+                false => stop_of(&hosts.old).await.map(drop),
+            }
+        });
+    }
+}
+
 #[test]
 fn an_old_host_that_has_forgotten_its_handover_stands_by_and_its_successor_goes_on() {
     run(async {

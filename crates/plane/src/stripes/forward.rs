@@ -348,7 +348,5 @@ impl Forwarder {
 }
 
 fn is_just_opened(env: &Env, slot: Slot) -> bool {
-    let schedule = env.schedule();
-    schedule.is_opened_by_client()
-        && env.now < schedule.missing_at(slot) - schedule.clock().missing_after() + RELEASE_TAKES
+    env.schedule().opened_at(slot).is_some_and(|at| env.now < at + RELEASE_TAKES)
 }

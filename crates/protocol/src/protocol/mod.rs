@@ -105,6 +105,12 @@ impl Protocol {
         }
     }
 
+    /// Takes the time of a call that has none of its own, or that only reads. What it reads then agrees with the events.
+    pub fn follow_time(&mut self, now: Time) {
+        self.advance_to(now);
+        self.ledger.follow_end_of_epochs(&self.link);
+    }
+
     /// Takes the time of an input, by which another epoch may have begun to run.
     fn advance_to(&mut self, now: Time) {
         self.broadcast.advance_to(&mut self.link, now);

@@ -473,7 +473,12 @@ fn a_slot_whose_only_block_is_voided_after_its_deadline_is_reported_missing_then
     add(&mut net, 1, epoch(2, 2)).unwrap();
     let events = net.nodes[1].events.iter().map(|(_, event)| event);
     let verdicts = events.filter(|event| matches!(event, Event::Voided(_) | Event::Missing(_)));
-    assert_eq!(Vec::from_iter(verdicts), [&Event::Voided(stale), &Event::Missing(Slot(5))]);
+    // The empty slots of the epoch have waited for it.
+    let empty = (2..net.cluster.clock().first_undue(net.now).0)
+        .filter(|&it| it != 5)
+        .map(|it| Event::Missing(Slot(it)));
+    let expected = empty.chain([Event::Voided(stale), Event::Missing(Slot(5))]);
+    assert_eq!(Vec::from_iter(verdicts.cloned()), Vec::from_iter(expected));
 }
 
 #[test]

@@ -1,11 +1,13 @@
 //! Epochs that change the slot time.
 
 use kestrel_protocol::{
-    BadCluster, Cluster, EpochSpec, Event, ScheduleKind, Time, ValidatorFile, duty::link_budgets,
+    BadCluster, Cluster, EpochSpec, Event, PublishError, RootError, ScheduleKind, Time,
+    ValidatorFile, duty::link_budgets,
 };
 use kestrel_shred::{BlockRef, Lanes, Slot};
 
 use crate::followers::allow;
+use crate::net::consensus::{launch, open_at, sign};
 use crate::net::*;
 
 const NODES: usize = 5;
@@ -148,8 +150,8 @@ fn a_joiner_needs_only_the_epoch_of_its_start_and_a_follower_takes_the_changes_o
 }
 
 #[test]
-fn a_node_that_gets_a_change_late_goes_on_from_the_true_slot_and_signs_none_that_has_begun() {
-    for (since_genesis_ms, running, floor) in [(9000, 35, 36), (60_000, 75, 0)] {
+fn a_node_that_gets_a_change_late_goes_on_from_the_true_slot() {
+    for (since_genesis_ms, running) in [(9000, 35), (60_000, 75)] {
         let mut net = changing(first_epoch(), NODES - 1);
         net.run_until(at(since_genesis_ms));
         changes()
@@ -157,7 +159,6 @@ fn a_node_that_gets_a_change_late_goes_on_from_the_true_slot_and_signs_none_that
             .rev()
             .filter(|it| it.first_slot.0 <= running)
             .for_each(|spec| add(&mut net, NODES - 1, spec));
-        assert_eq!(net.nodes[NODES - 1].protocol.signing_floor(), Some(Slot(floor)));
         net.run(1);
         net.nodes.iter_mut().for_each(|node| node.events.clear());
         net.run(4500);
@@ -238,4 +239,163 @@ fn an_epochs_digests_cover_its_slot_time_and_its_trees_go_by_its_own() {
     let budgets = |cluster: &Cluster| link_budgets(cluster, cluster.epoch(Slot(30)));
     assert_eq!(budgets(&clusters[0]), budgets(&clusters[0].as_at(at(9000)).unwrap()));
     assert_ne!(budgets(&clusters[0]), budgets(&clusters[2]));
+}
+
+/// One validator, which leads every slot, and has been given a floor before genesis.
+fn alone() -> Net {
+    Net::new(ending(9, with_links(1, 1000)))
+}
+
+fn add_alone(net: &mut Net, spec: EpochSpec) {
+    add(net, 0, &EpochSpec { validators: spec.validators[..1].to_vec(), ..spec });
+}
+
+fn begin(net: &mut Net, slot: u64) -> Result<(), PublishError> {
+    net.with(0, |it, now| it.begin_block(now, Slot(slot), None))
+}
+
+// Bug 3350. By the first epoch alone, slot 570 would be running.
+#[test]
+fn past_epochs_that_come_in_order_bar_no_coming_slot() {
+    for gives_floor_late in [false, true] {
+        let mut net = alone();
+        net.run_until(at(60_100));
+        if gives_floor_late {
+            net.with(0, |it, _| it.allow_signing_from(Slot(166)));
+        }
+        add_alone(&mut net, epoch(10, 29, 100, 4000));
+        add_alone(&mut net, epoch(30, FAR, 400, 6000));
+        assert_eq!(begin(&mut net, 166), Ok(()));
+    }
+}
+
+// Bug 3350.
+#[test]
+fn a_clock_that_is_fast_when_an_epoch_or_a_floor_comes_bars_no_slot_once_it_is_right() {
+    let mut net = alone();
+    net.run_until(at(1000));
+    net.set_clock(0, 3_600_000);
+    net.with(0, |it, _| it.allow_signing_from(Slot(3)));
+    add_alone(&mut net, epoch(10, FAR, 200, 4000));
+    net.set_clock(0, 0);
+    net.run_until(at(4100));
+    assert_eq!(begin(&mut net, 11), Ok(()));
+}
+
+// Bugs 3208 and 3350. The guess is slot 22, and slot 35 is running.
+#[test]
+fn a_floor_that_may_have_been_read_off_a_guess_bars_the_slots_that_had_begun() {
+    for (is_epoch_first, set_back_ms) in [(false, 0), (true, 0), (false, 3000), (true, 3000)] {
+        let mut net = alone();
+        net.run_until(at(9100));
+        if !is_epoch_first {
+            net.with(0, |it, _| it.allow_signing_from(Slot(23)));
+        }
+        add_alone(&mut net, epoch(10, FAR, 200, 4000));
+        if is_epoch_first {
+            net.with(0, |it, _| it.allow_signing_from(Slot(23)));
+        }
+        net.set_clock(0, -set_back_ms);
+        net.run(set_back_ms as u64);
+        let barred = PublishError::BelowSigningFloor { slot: Slot(35), lowest: Slot(36) };
+        assert_eq!([begin(&mut net, 35), begin(&mut net, 36)], [Err(barred), Ok(())]);
+    }
+}
+
+// Bug 3351.
+#[test]
+fn a_root_is_refused_as_future_only_if_no_epoch_could_have_let_its_slot_begin() {
+    let (mut net, mut chain) = (changing(first_epoch(), NODES), Vec::new());
+    grow(&mut net, &mut chain, 0..60);
+    net.restart(1, Disk::default());
+    net.with(1, |protocol, now| protocol.start_from(now, chain[58])).unwrap();
+    let far = id_of(&sign(&net, 0, 5000, None, b"block"));
+    let refused = net.with(1, |protocol, now| protocol.start_from(now, far));
+    assert_eq!(refused.err(), Some(RootError::Future(far.slot)));
+}
+
+// Bug 3015.
+#[test]
+fn a_slot_of_an_unknown_epoch_is_reported_missing_only_once_it_is_known_to_be_due() {
+    let mut net = alone();
+    let reported = |net: &Net| Vec::from_iter(missing(net, 0).iter().map(|it| it.0));
+    net.run_until(at(20_000));
+    assert_eq!(reported(&net), Vec::from_iter(0..10));
+    assert!(net.nodes[0].protocol.undecided_slots(net.now).eq([Slot(10)]));
+    add_alone(&mut net, epoch(10, 19, 3000, 4000));
+    net.run(1);
+    assert_eq!(reported(&net), Vec::from_iter(0..15));
+    // The epoch between is still unknown, but its slots are over when this one begins.
+    add_alone(&mut net, epoch(30, FAR, 400, 50_000));
+    net.run_until(at(50_000));
+    assert_eq!(reported(&net), Vec::from_iter(0..20));
+    net.run(2600);
+    assert_eq!(reported(&net), Vec::from_iter(0..31));
+}
+
+#[test]
+fn a_process_that_starts_without_its_epoch_reports_no_slot_that_was_due_before_it_at_once() {
+    let mut net = alone();
+    net.run_until(at(20_000));
+    net.restart(0, Disk::default());
+    net.nodes[0].events.clear();
+    net.run(1000);
+    add_alone(&mut net, epoch(10, FAR, 200, 4000));
+    net.run(1);
+    assert_eq!(Vec::from_iter(missing(&net, 0).iter().map(|it| it.0)), Vec::from_iter(78..83));
+}
+
+// Bug 3354.
+#[test]
+fn an_epoch_without_its_slot_time_is_refused_after_a_gap_too_unless_it_is_stored_already() {
+    let file = Cluster::new(first_epoch()).unwrap();
+    let plain = EpochSpec { slot_ms: None, start_unix_ms: None, ..changes()[2].clone() };
+    let halved = file.with_epoch(changes()[0].clone()).unwrap();
+    let [starts, due] = [24_000, 14_000].map(|it| i128::from(GENESIS_MS + it));
+    let refusal = BadCluster::WrongStart { first: Slot(60), starts, due };
+    assert_eq!(halved.with_epoch(plain.clone()).err(), Some(refusal));
+    let opened = file.with_stored_epochs(&[changes()[0].clone(), plain.clone()]).unwrap();
+    assert!(opened.governs(Slot(60)) && opened.with_epoch(plain).is_ok());
+}
+
+/// Slots follow consensus, and take 20 s until slot 9, and then 400 ms.
+fn shortened_under_consensus(lanes: u64) -> Net {
+    let (schedule, lanes) = (ScheduleKind::Consensus, Lanes::new(lanes).unwrap());
+    let mut net = launch(ValidatorFile { schedule, lanes, slot_ms: 20_000, ..first_epoch() });
+    let spec = EpochSpec { start_unix_ms: None, ..epoch(10, FAR, 400, 0) };
+    (0..NODES).for_each(|node| add(&mut net, node, &spec));
+    net
+}
+
+// Bug 3353.
+#[test]
+fn an_opened_slot_is_reported_missing_by_its_own_epochs_slot_time() {
+    for order in [[9, 10], [10, 9]] {
+        let mut net = shortened_under_consensus(1);
+        let opened = net.now;
+        order.into_iter().for_each(|slot| open_at(&mut net, 0, slot, 1));
+        net.run(30_000);
+        assert_eq!(missing(&net, 0), [(10, opened + ms(2600)), (9, opened + ms(20_800))]);
+    }
+}
+
+// Bug 3360.
+#[test]
+fn a_leader_keeps_its_epochs_slot_time_when_another_lane_enters_the_next() {
+    let mut net = shortened_under_consensus(2);
+    for node in 0..NODES {
+        open_at(&mut net, node, 18, 0);
+    }
+    begin(&mut net, 18).unwrap();
+    (0..NODES).for_each(|node| open_at(&mut net, node, 21, 1));
+    net.run(10_000);
+    net.with(0, |it, now| {
+        it.append_block(now, Slot(18), bytes(1000, 1).into())?;
+        it.finish_block(now, Slot(18))
+    })
+    .unwrap();
+    net.run(1000);
+    let is_it =
+        |it: &Event| matches!(it, Event::Complete { info, .. } if info.block.slot == Slot(18));
+    assert!(net.nodes.iter().all(|node| node.when(is_it).is_some()));
 }

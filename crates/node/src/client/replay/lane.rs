@@ -358,7 +358,7 @@ impl Replay {
         // A wrong clock can put years between the running slot and the root, or the latest block.
         // So the slots are walked only as far as the root, or as the node takes shreds.
         let after_root = forks.root.map_or(Slot(0), |root| root.slot.next());
-        let end = schedule.latest_possible(now).map_or(Slot(0), Slot::next).max(after_root);
+        let end = schedule.latest_certain(now).map_or(Slot(0), Slot::next).max(after_root);
         let remembered = HashSet::from_iter(recent.iter().flat_map(|timed| facts(&timed.event)));
         let mut verdicts = source.verdicts[lane].since(from);
         let (mut late, whole_from) = (std::mem::take(&mut verdicts.late), verdicts.whole_from);

@@ -1,0 +1,31 @@
+# Slots whose time can only be guessed
+
+## The problem
+
+Since an epoch may change the slot time, a slot that no known epoch governs has no known time. The clock went on at the last known pace, and floors, refusals and reports took that for the truth. Bugs 3208, 3350, 3351, 3361 and 3015 came of it.
+
+## What is sure
+
+An unknown slot lasts at least 10 ms, and is over when the next known epoch begins. So the schedule has two more clocks, `soonest` and `latest`, which agree with the guess on known slots. `Cluster::reading` gives the running slot only if it is known: its `Guessed` has no slot to act on.
+
+| use of the clock | goes by |
+| --- | --- |
+| refusing a root or a start as future, `SLOW_CLOCK`, and a peer's tip that is ahead | `soonest` |
+| `missing`, live and replayed | `latest` |
+| `allow-signing --now`, and the report of a twin | a reading that is known |
+| the floor, the start of the process, and a keeper's bar | a kept moment, turned into a slot at each check, and compared only with known slots |
+| a transport's forgetting of epochs | blocks |
+| whom to send to, rates, how long to keep unverified shreds and evidence, the slot in the status | the guess, since the next epoch corrects it |
+| the age of a root whose own epoch is unknown | the guess, or the time since it was named if that is longer |
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Have `SlotClock::slot_at` return the new type. | Clients call it, and it would break them. It would also not help the deadlines, which need a time and not a slot. |
+| Bar every slot that has begun whenever a floor is given. | An engine that gives its floor just before it publishes would lose the running slot each time. So only a floor that can have come from a guess does that. |
+| Keep the wall time at which the floor was given. | A true floor under a fast clock would bar an hour, which is bug 3350 again. The moment is monotonic, and a step back is treated as for the start of the process. |
+| Have `--now` give a low floor, and rely on that bar. | It knows nothing of the peers' time, and a node of the last release has no bar. |
+| Report the slots of unknown epochs by the guess until one is shown wrong. | A report cannot be taken back, and a node sees the same whether those slots are short or long. |
+
+A floor that a client reads off a guess is still a false floor. The bar covers it only if the node's clock was right then.
