@@ -31,7 +31,10 @@ mod search;
 mod story;
 mod world;
 
-pub use plan::{SEEDS_WITH_FORGETTING, SEEDS_WITH_LAG, SEEDS_WITH_LANES, SEEDS_WITH_SHARDS};
+pub use plan::{
+    SEEDS_WITH_FORGETTING, SEEDS_WITH_LAG, SEEDS_WITH_LANES, SEEDS_WITH_SHARDS,
+    SEEDS_WITH_SLOT_TIMES,
+};
 pub use run::run;
 pub use search::search;
 pub use story::{Counts, Failure, Story};

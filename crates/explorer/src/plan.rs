@@ -35,6 +35,10 @@ pub const SEEDS_WITH_LAG: u64 = 1 << 34;
 /// archive allow it.
 pub const SEEDS_WITH_FORGETTING: u64 = 1 << 40;
 
+/// In the seeds that have this bit, later epochs change the slot time, and a node's clock may be wrong just when it
+/// is given an epoch or a floor.
+pub const SEEDS_WITH_SLOT_TIMES: u64 = 1 << 46;
+
 /// A sparse slot is a height shifted by this much, plus a round.
 pub const ROUND_BITS: u32 = 16;
 
@@ -86,7 +90,8 @@ impl Plan {
         let nodes = rng.usize(3..=5);
         let keys = Vec::from_iter((0..=nodes).map(|i| SecretKey::from_seed([i as u8 + 1; 32])));
         let public_keys = Vec::from_iter(keys.iter().map(SecretKey::public));
-        let is_clock = rng.u8(..3) == 0;
+        let has_slot_times = seed & SEEDS_WITH_SLOT_TIMES != 0;
+        let is_clock = (rng.u8(..3) == 0) != has_slot_times;
         let is_sparse = !is_clock && rng.bool();
         let shift = if is_sparse { ROUND_BITS } else { 0 };
         let first_height = if is_clock { 0 } else { [0, 0, 3, 10_000, 1 << 40][rng.usize(..5)] };
@@ -94,7 +99,7 @@ impl Plan {
 
         let mut epochs = vec![draw_epoch(rng, seed, &public_keys, Slot(0))];
         let (mut height, mut is_extended) = (first_height, vec![false]);
-        for _ in 0..rng.usize(..4) {
+        for _ in 0..rng.usize(..4) + usize::from(has_slot_times) {
             height += rng.u64(2..30);
             let first_slot = Slot(height << shift);
             epochs.last_mut().unwrap().last_slot = Slot(first_slot.0 - 1);
@@ -122,7 +127,10 @@ impl Plan {
             dead_from = rng.bool().then(|| file.lanes.place(slot, Lane(rng.u8(..count))));
         }
         let mut clusters = vec![Cluster::new(file).expect("the file is valid")];
-        for epoch in &epochs[1..] {
+        for epoch in &mut epochs[1..] {
+            if has_slot_times {
+                draw_slot_time(rng, clusters.last().unwrap(), epoch);
+            }
             let next = clusters.last().unwrap().with_epoch(epoch.clone());
             clusters.push(next.expect("the epoch is valid"));
         }
@@ -158,6 +166,10 @@ impl Plan {
         self.seed & SEEDS_WITH_SHARDS != 0
     }
 
+    pub fn has_slot_times(&self) -> bool {
+        self.seed & SEEDS_WITH_SLOT_TIMES != 0
+    }
+
     pub fn has_forgetting(&self) -> bool {
         self.seed & SEEDS_WITH_FORGETTING != 0
     }
@@ -180,7 +192,12 @@ impl Plan {
     }
 
     pub fn slot_start(&self, slot: Slot) -> Time {
-        self.cluster().clock().start(self.lanes.slot_of(slot))
+        self.clusters[self.epoch_of(slot)].clock().start(self.lanes.slot_of(slot))
+    }
+
+    /// The slot time of the epoch of `slot`.
+    pub fn slot_len(&self, slot: Slot) -> Duration {
+        self.clusters[self.epoch_of(slot)].epoch(slot).slot_len()
     }
 
     /// The first place of the slot that is `count` slots after that of `place`.
@@ -244,6 +261,14 @@ pub fn transport_key(seed: u64, node: usize) -> Option<SecretKey> {
     (seed % 2 == 1 && matches!(node, 0 | 2)).then(|| SecretKey::from_seed([node as u8 + 101; 32]))
 }
 
+/// Gives a slot time to an epoch that is to follow the last one of `before`.
+fn draw_slot_time(rng: &mut Rng, before: &Cluster, epoch: &mut EpochSpec) {
+    let is_clock = before.schedule().kind().is_clock();
+    let choices = if is_clock { [100, 200, 400, 1200] } else { [200, 200, 3000, 8000] };
+    epoch.slot_ms = rng.choice(choices);
+    epoch.start_unix_ms = is_clock.then(|| before.clock().start(epoch.first_slot).0 / 1_000_000);
+}
+
 fn draw_epoch(rng: &mut Rng, seed: u64, keys: &[PublicKey], first_slot: Slot) -> EpochSpec {
     let (rogue, unstaked) = (keys.len() - 1, rng.usize(1..2 * keys.len()));
     let members = if first_slot > Slot(0) && rng.u8(..4) == 0 { &keys[..rogue] } else { keys };
@@ -287,7 +312,8 @@ impl fmt::Display for Plan {
             let (first, last) = (epoch.first_slot, epoch.last_slot);
             writeln!(
                 f,
-                "epoch {index}: {first} to {last}, stakes {stakes:?}, leaders {leaders:?}"
+                "epoch {index}: {first} to {last}, stakes {stakes:?}, leaders {leaders:?}, slots of {:?}",
+                self.slot_len(self.lanes.first_place(first))
             )?;
         }
         for (node, archiving) in self.archiving.iter().enumerate() {

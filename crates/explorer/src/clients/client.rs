@@ -1,10 +1,13 @@
 //! A node's calls, each of which is told in the story and checked against the model.
 
 use std::cell::{Ref, RefMut};
+use std::future::poll_fn;
+use std::pin::pin;
 use std::rc::Rc;
+use std::task::Poll;
 
 use kestrel_node::{BlockReader, Error, Node};
-use kestrel_protocol::{EpochSpec, OpenError, Time};
+use kestrel_protocol::{EpochSpec, OpenError, Time, WallOffset};
 use kestrel_shred::{BlockId, BlockRef, Lane, Slot};
 
 use crate::model::ledger::{Ledger, Version};
@@ -130,6 +133,26 @@ impl Client {
         answer
     }
 
+    /// Makes a call that the node may take under a wrong clock. It does so only if it has no other call and no
+    /// block of its own in hand, so that every promise still holds.
+    async fn at_any_clock<T>(&self, call: impl Future<Output = T>) -> T {
+        let (world, mut call) = (&self.world, pin!(call));
+        let is_idle = || {
+            let machine = world.nodes[self.me].machine.borrow();
+            !machine.is_paused
+                && machine.process.as_ref().is_some_and(|it| !it.node.has_mail())
+                && !self.engine().calls.iter().any(|it| it.starts_with("publish"))
+        };
+        if world.plan.has_slot_times() && world.plan.is_clock() && is_idle() && world.mishap(0.3) {
+            if let Poll::Ready(answer) = poll_fn(|cx| Poll::Ready(call.as_mut().poll(cx))).await {
+                return answer;
+            }
+            let off_ms = world.pick([-3_600_000, -10_000, 10_000, 3_600_000]).unwrap();
+            world.turn_with_wrong_clock(self.me, WallOffset::from_ms(off_ms));
+        }
+        call.await
+    }
+
     pub async fn open_slot(&self, slot: Slot, leader: usize) {
         let plan = &self.world.plan;
         let before = {
@@ -166,8 +189,8 @@ impl Client {
                 self.check_whole(|model, now| model.check_epoch(now, epoch, &answer));
             }
         }
-        let answer =
-            self.call(format!("add_epoch {epoch}"), self.node.add_epoch(spec.clone())).await;
+        let call = self.at_any_clock(self.node.add_epoch(spec.clone()));
+        let answer = self.call(format!("add_epoch {epoch}"), call).await;
         self.check_whole(|model, now| model.check_epoch(now, epoch, &answer));
     }
 
@@ -177,7 +200,7 @@ impl Client {
             model.stored.floor_asked = model.stored.floor_asked.max(Some(floor));
             (model.running.is_floor_asked, model.running.floor_at) = (true, self.world.now());
         });
-        let call = self.node.allow_signing_from(self.slot_of(floor));
+        let call = self.at_any_clock(self.node.allow_signing_from(self.slot_of(floor)));
         let answer = self.call(format!("allow_signing_from {floor}"), call).await;
         self.check_whole(|model, now| model.check_floor(now, floor, &answer));
         answer.is_ok()

@@ -22,7 +22,7 @@ pub async fn run(world: Rc<World>) {
         plan.lanes.iter().for_each(|lane| begin(&world, plan.lanes.place(slot, lane)));
         let pace = plan.pace.as_millis() as u64;
         let length = match plan.is_clock() {
-            true => pace,
+            true => plan.slot_len(plan.lanes.first_place(slot)).as_millis() as u64,
             false if world.mishap(0.2) => world.draw(10..=50),
             false => world.draw(pace / 2..=pace * 3 / 2),
         };

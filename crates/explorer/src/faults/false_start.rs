@@ -26,12 +26,40 @@ pub fn inflict(world: &World, node: usize) {
     let signed = world.ledgers.values().filter_map(|it| it.borrow().last_signed_by(node));
     let Some(slot) = signed.max() else { return };
     world.judge(node, start_unmounted(&world.plan, node, slot));
+    if world.plan.has_slot_times() && world.plan.is_clock() {
+        world.judge(node, ask_after_guess(&world.plan, node, slot));
+    }
     let wiped = FrailDisk::default();
     format(&world.plan, node, &wiped);
     let backup = world.nodes[node].backup.borrow().as_ref().map(|it| FrailDisk::new(it.0.clone()));
     for disk in [wiped].into_iter().chain(backup) {
         world.judge(node, ask_again(world, node, slot, &disk));
     }
+}
+
+/// Has an empty node reach `place`, and gives it the floor that it shows before it has its epochs.
+fn ask_after_guess(plan: &Plan, node: usize, place: Slot) -> Checked {
+    let disk = FrailDisk::default();
+    format(plan, node, &disk);
+    let (handle, mut process) =
+        Process::start(plan, node, place, &disk).expect("the disk is sound");
+    process.now = plan.slot_start(place);
+    let shown = process.call(handle.status()).and_then(|it| it.ok()?.slot).unwrap_or_default();
+    process.call(handle.allow_signing_from(shown.next()));
+    for epoch in &plan.epochs[1..] {
+        process.call(handle.add_epoch(epoch.clone()));
+    }
+    let (lane, slot) = (plan.lanes.lane_of(place), plan.lanes.slot_of(place));
+    let handle = handle.lane(lane).expect("it exists");
+    process.call(handle.set_last_cut(&vec![None; plan.lanes.count()]));
+    let answer = process.call(handle.publish(slot, None, "another version"));
+    let is_refused = matches!(answer, Some(Err(_)));
+    require!(
+        is_refused,
+        "signs a slot twice",
+        "slot {slot}, with the floor after {shown}: {answer:?}"
+    );
+    Ok(())
 }
 
 fn start_unmounted(plan: &Plan, node: usize, slot: Slot) -> Checked {

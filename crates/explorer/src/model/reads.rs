@@ -13,6 +13,7 @@ use kestrel_shred::{BlockId, BlockRef, SetId, Slot};
 use crate::model::events::check_info;
 use crate::model::ledger::Ledger;
 use crate::model::node::NodeModel;
+use crate::plan::Plan;
 use crate::plan::ms;
 use crate::story::Failure;
 use crate::story::{Checked, require};
@@ -174,6 +175,7 @@ impl NodeModel {
             "says current with an old root",
             "{status:?}"
         );
+        check_slot(&ledger.plan, status)?;
         let lacking = self.still_lacking(ledger, lacking);
         let is_true = status.readiness.is_err() || lacking.is_none();
         require!(is_true, "says ready while it is behind", "it lacks {}", lacking.unwrap());
@@ -199,4 +201,17 @@ impl NodeModel {
     pub fn check_proofs(&self, ledger: &Ledger, proofs: &[HeldProof]) -> Checked {
         proofs.iter().try_for_each(|proof| self.check_proof(ledger, proof, proof.leader_confirmed))
     }
+}
+
+/// Checks that a node on the clock names the running slot and its slot time, unless it says that it lacks the epoch.
+fn check_slot(plan: &Plan, status: &Status) -> Checked {
+    let has_epoch = |&slot: &Slot| status.horizon.is_none_or(|it| slot <= it.last_slot);
+    let Some(slot) = status.slot.filter(|it| plan.is_clock() && has_epoch(it)) else {
+        return Ok(());
+    };
+    let place = plan.lanes.first_place(slot);
+    let (start, len) = (plan.slot_start(place), plan.slot_len(place));
+    let is_right = (start..start + len).contains(&status.now) && status.clock.slot_len == len;
+    require!(is_right, "tells a wrong slot or slot time", "{status:?}");
+    Ok(())
 }
