@@ -2,7 +2,7 @@
 
 use std::ops::Deref;
 
-use kestrel_protocol::{FeedPolicy, HeldProof, RootError, RootStatus};
+use kestrel_protocol::{FeedPolicy, ForgetError, HeldProof, RootError, RootStatus};
 use kestrel_shred::{BlockId, BlockRef, Lane, PublicKey, Slot};
 use kestrel_store::{Reader, Recovery, RecoveryReport, Store};
 
@@ -327,12 +327,16 @@ impl Node {
 
     /// Deletes the blocks of the slots before `slot`, in all lanes, if [`Config::allow_forgetting`] is set. The root of
     /// some lane must have reached `slot`. Each lane keeps its root and whatever follows that, so a lane that lags may
-    /// have more to forget at the next call. Proofs, epochs and the record of signed slots stay.
+    /// have more to forget at the next call. Proofs, epochs and the record of signed slots stay. A handle for
+    /// [one lane](Self::lane) of several refuses this call.
     ///
     /// The node is then like one that [joined](Self::start_from) at its first kept block, except that it never fetches
     /// the forgotten ones again. This returns once that is durable, and the space comes back in the background. It
     /// works on a full disk. A call that fails with [`Error::DiskFault`] or is dropped may still take effect.
     pub async fn forget_before(&self, slot: Slot) -> Result<(), Error> {
+        if self.view.only.is_some() && !self.view.lanes.is_one() {
+            return Err(ForgetError::OneLane.into());
+        }
         self.mailer().call(|reply| LedgerCommand::ForgetBefore(slot, reply)).await
     }
 

@@ -31,7 +31,7 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 pub use kestrel_messages::PassedVote;
-use kestrel_node::{Block, Delivery, Topic};
+use kestrel_node::{Block, Delivery, ForgetError, Topic};
 use kestrel_protocol::{BlockInfo, EpochSpec, HeldProof, PeerTable, PeersTime, Term, Time};
 use kestrel_shred::{BlockId, BlockRef, Lane, PublicKey, Slot};
 use tokio::net::lookup_host;
@@ -390,8 +390,12 @@ impl Client {
         self.stub().fill_from(self.request(proto::FillFromRequest { slot: slot.0 })).await.map(drop)
     }
 
-    /// Has the node durably delete the blocks before the final `slot`, but for each lane's root.
+    /// Has the node durably delete the blocks before the final `slot`, but for each lane's root. That covers all
+    /// lanes, so a client [for one](Self::lane) of several is refused.
     pub async fn forget_before(&self, slot: Slot) -> Result<(), Status> {
+        if self.lane.is_some() && !self.status().await?.lane_count().is_one() {
+            return Err(Status::invalid_argument(ForgetError::OneLane.to_string()));
+        }
         let request = self.request(proto::ForgetBeforeRequest { slot: slot.0 });
         self.stub().forget_before(request).await.map(drop)
     }

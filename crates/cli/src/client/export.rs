@@ -7,7 +7,7 @@ use std::process::ExitCode;
 use anyhow::Context;
 use kestrel_shred::Slot;
 
-use super::Connection;
+use super::LaneConnection;
 use crate::Outcome;
 
 /// Write the rooted blocks of a range of slots to a folder, each as a file named SLOT-ID.
@@ -22,7 +22,7 @@ pub struct Args {
     #[arg(long, value_name = "SLOT")]
     to: Option<u64>,
     #[command(flatten)]
-    node: Connection,
+    node: LaneConnection,
 }
 
 pub async fn run(args: Args) -> Outcome {

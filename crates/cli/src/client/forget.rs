@@ -7,7 +7,7 @@ use kestrel_shred::Slot;
 use super::Connection;
 use crate::Outcome;
 
-/// Delete the blocks before a final slot, for good. The node's config must have `allow_forgetting = true`.
+/// Delete the blocks before a final slot, in all lanes and for good. The node's config must have `allow_forgetting = true`.
 ///
 /// Each lane's root stays, as do proofs, epochs and the record of signed slots.
 #[derive(clap::Args)]

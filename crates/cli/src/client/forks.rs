@@ -3,14 +3,14 @@
 use std::io::{self, Write};
 use std::process::ExitCode;
 
-use super::{Connection, or_genesis};
+use super::{LaneConnection, or_genesis};
 use crate::Outcome;
 
 /// List the root, and the competing blocks above it.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
-    node: Connection,
+    node: LaneConnection,
 }
 
 pub async fn run(args: Args) -> Outcome {

@@ -10,7 +10,7 @@ use kestrel_api::{Client, Code, Status};
 use kestrel_shred::BlockId;
 use tokio::time::{sleep, timeout};
 
-use super::{BlockName, Connection, Deadline};
+use super::{BlockName, Deadline, LaneConnection};
 use crate::Outcome;
 
 /// Write a block's bytes to standard output, or to a file.
@@ -28,7 +28,7 @@ pub struct Args {
     #[arg(long, value_name = "SECONDS")]
     wait: Option<u32>,
     #[command(flatten)]
-    node: Connection,
+    node: LaneConnection,
 }
 
 const POLL: Duration = Duration::from_millis(50);

@@ -11,7 +11,7 @@ use kestrel_api::{Client, Code, Status};
 use kestrel_node::{Bytes, PublicKey, Topic};
 use serde_json::json;
 
-use super::{Connection, read_input};
+use super::{Connection, narrowed, read_input};
 use crate::Outcome;
 
 /// What `send` and `ask` share.
@@ -52,14 +52,17 @@ pub struct SendArgs {
     /// Send to the leaders of this many slots, from the running one on. It fails unless all of them get it.
     #[arg(long, value_name = "SLOTS", group = "receivers")]
     to_leaders: Option<u32>,
+    /// Only the leaders of this lane.
+    #[arg(long, value_name = "LANE", conflicts_with = "to")]
+    lane: Option<u8>,
     #[command(flatten)]
     contents: Contents,
 }
 
-pub async fn send(SendArgs { to, to_leaders, contents }: SendArgs) -> Outcome {
+pub async fn send(SendArgs { to, to_leaders, lane, contents }: SendArgs) -> Outcome {
     let outcomes = contents.call(async |client, topic, bytes| match to {
         Some(to) => client.send_message(to, topic, bytes).await.map(|()| Vec::new()),
-        None => client.send_to_leaders(to_leaders.unwrap_or(0), topic, bytes).await,
+        None => narrowed(client, lane).send_to_leaders(to_leaders.unwrap_or(0), topic, bytes).await,
     });
     let mut code = ExitCode::SUCCESS;
     for (leader, outcome) in outcomes.await? {

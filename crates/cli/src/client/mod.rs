@@ -101,7 +101,7 @@ struct Connection {
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
     /// HOST:PORT or unix:PATH, instead of a config [env: KESTREL_API] [default: 127.0.0.1:7500].
-    #[arg(long, value_name = "ADDRESS")]
+    #[arg(long, value_name = "ADDRESS", conflicts_with = "config")]
     api: Option<String>,
     /// The file with the node's token. Over TCP, calls that change the node need it
     /// [env: KESTREL_TOKEN_FILE].
@@ -110,9 +110,6 @@ struct Connection {
     /// Use TLS, and trust this PEM certificate [env: KESTREL_CA_FILE].
     #[arg(long, value_name = "FILE")]
     ca_file: Option<PathBuf>,
-    /// The lane, if the cluster has several. A block that is named by its slot needs one.
-    #[arg(long, value_name = "LANE")]
-    lane: Option<u8>,
 }
 
 impl Connection {
@@ -135,9 +132,28 @@ impl Connection {
         if let Some(file) = self.setting(&self.ca_file, "KESTREL_CA_FILE") {
             target.authority = Some(read(&file)?);
         }
-        let client = Client::connect(&target).await.context(NotConnected)?;
-        Ok(self.lane.map_or(client.clone(), |lane| client.lane(Lane(lane))))
+        Client::connect(&target).await.context(NotConnected)
     }
+}
+
+/// Which node to call, and about which lane. A command that acts on all lanes must not take this.
+#[derive(clap::Args)]
+struct LaneConnection {
+    #[command(flatten)]
+    connection: Connection,
+    /// The lane, if the cluster has several. A block that is named by its slot needs one.
+    #[arg(long, value_name = "LANE", help_heading = "Which node")]
+    lane: Option<u8>,
+}
+
+impl LaneConnection {
+    async fn open(&self) -> Result<Client> {
+        Ok(narrowed(self.connection.open().await?, self.lane))
+    }
+}
+
+fn narrowed(client: Client, lane: Option<u8>) -> Client {
+    lane.map(|lane| client.lane(Lane(lane))).unwrap_or(client)
 }
 
 /// When a command's `--wait` ends, if it has one.

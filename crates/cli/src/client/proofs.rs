@@ -8,7 +8,7 @@ use std::process::ExitCode;
 use anyhow::Context;
 use kestrel_shred::{EquivocationProof, Slot};
 
-use super::{Connection, in_lane};
+use super::{LaneConnection, in_lane};
 use crate::Outcome;
 use crate::verdict::Output;
 
@@ -23,7 +23,7 @@ pub struct Args {
     #[arg(short, long, value_name = "DIR")]
     out: Option<PathBuf>,
     #[command(flatten)]
-    node: Connection,
+    node: LaneConnection,
 }
 
 pub async fn run(args: Args) -> Outcome {

@@ -11,7 +11,7 @@ use kestrel_node::Bytes;
 use kestrel_shred::{BlockRef, Lane, PublicKey, Slot};
 use tokio::time::sleep;
 
-use super::{BlockName, Connection, in_full, or_genesis, read_input};
+use super::{BlockName, LaneConnection, in_full, or_genesis, read_input};
 use crate::Outcome;
 
 /// Broadcast a file as a block, in the node's next slot, and print the block as SLOT/ID.
@@ -32,7 +32,7 @@ pub struct Args {
     #[arg(long, value_name = "KEY")]
     serve_first: Vec<PublicKey>,
     #[command(flatten)]
-    node: Connection,
+    node: LaneConnection,
 }
 
 /// How many of the node's slots are tried. On a busy machine, this process can sleep through one,

@@ -18,7 +18,7 @@ use crate::Outcome;
 pub struct Args {
     /// The block. If you give its whole id, a node that lacks the block fetches it. With several lanes,
     /// give one for each in order, or `none` for a lane that has no final block.
-    #[arg(value_name = "SLOT[/ID]|ID|latest", required_unless_present = "none", conflicts_with = "lane", num_args = 1..=256)]
+    #[arg(value_name = "SLOT[/ID]|ID|latest", required_unless_present = "none", num_args = 1..=256)]
     tips: Vec<Tip>,
     /// Say too that no later block is final. That takes back a mistyped root.
     #[arg(long, conflicts_with = "start")]

@@ -11,7 +11,7 @@ use kestrel_shred::Slot;
 use serde_json::json;
 use tokio::time::sleep;
 
-use super::{Connection, Deadline, first_wave, in_full, or_genesis};
+use super::{Deadline, LaneConnection, first_wave, in_full, or_genesis};
 use crate::Outcome;
 use crate::verdict::Output;
 
@@ -28,7 +28,7 @@ pub struct Args {
     #[arg(long, requires = "wait")]
     current: bool,
     #[command(flatten)]
-    node: Connection,
+    node: LaneConnection,
 }
 
 pub(super) const POLL: Duration = Duration::from_millis(50);
@@ -68,7 +68,7 @@ impl Args {
     }
 }
 
-async fn ask(node: &Connection) -> anyhow::Result<NodeStatus> {
+async fn ask(node: &LaneConnection) -> anyhow::Result<NodeStatus> {
     Ok(node.open().await?.status().await?)
 }
 

@@ -8,7 +8,7 @@ use kestrel_protocol::{SlotClock, Time};
 use kestrel_shred::{BlockRef, Lanes, Slot};
 use serde_json::json;
 
-use super::{Connection, first_wave, in_full, in_lane, or_genesis};
+use super::{LaneConnection, first_wave, in_full, in_lane, or_genesis};
 use crate::Outcome;
 
 /// Print a node's events as they happen.
@@ -27,7 +27,7 @@ pub struct Args {
     #[arg(long)]
     json: bool,
     #[command(flatten)]
-    node: Connection,
+    node: LaneConnection,
 }
 
 pub async fn run(args: Args) -> Outcome {

@@ -3,7 +3,7 @@
 use std::os::unix::fs::MetadataExt;
 
 use kestrel_api::Code;
-use kestrel_node::Slot;
+use kestrel_node::{Lane, Slot};
 use rustix::process::Signal;
 
 use crate::devnet::{Devnet, eventually, random_bytes, read};
@@ -56,4 +56,35 @@ async fn a_node_that_may_forget_gives_its_space_back_and_survives_a_kill_and_a_r
         net.signal(0, Signal::TERM);
         net.run("inspect node-0/data --verify").says(0, "has forgotten");
     }
+}
+
+// Bug 3309.
+#[tokio::test]
+async fn a_command_refuses_an_option_that_it_would_not_heed() {
+    let (net, clients) = Devnet::with_options(2, "--nodes 2 --lanes 2").launch().await;
+    let key = clients[1].status().await.unwrap().key;
+    let for_all_lanes = [
+        "forget --before 0",
+        "fill",
+        "allow-signing 0",
+        "expect-slot 9",
+        "add-epoch validators.toml",
+        "set-root --none",
+        "set-root none none",
+        "peers",
+        "take-over",
+        "sign absent.key",
+        "send-vote validators.toml",
+        &format!("send --wait 1 --to {key} validators.toml"),
+        &format!("ask --wait 1 --to {key} validators.toml"),
+        "votes",
+        "listen",
+    ];
+    for command in for_all_lanes {
+        net.at(0, &format!("{command} --lane 1")).says(2, "'--lane");
+    }
+    net.at(0, "forget --before 0 --api unix:node-1/api.sock").says(2, "cannot be used with");
+
+    let refusal = clients[0].lane(Lane(1)).forget_before(Slot(0)).await.unwrap_err();
+    assert!(refusal.code() == Code::InvalidArgument && refusal.message().contains("all lanes"));
 }

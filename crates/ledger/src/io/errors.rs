@@ -103,6 +103,10 @@ pub enum ForgetError {
         root.map_or("the node has no root".into(), |it| format!("the root is in slot {it}"))
     )]
     NotFinal { slot: Slot, root: Option<Slot> },
+    #[error(
+        "forgetting deletes the blocks of all lanes, so it cannot be asked of a handle for one lane"
+    )]
+    OneLane,
 }
 
 /// Why a node is not ready.

@@ -18,7 +18,7 @@ use ratatui::crossterm::event::{self, KeyCode, KeyModifiers};
 use tokio::time::{sleep, timeout};
 
 use self::model::{Model, News, Snapshot};
-use super::Connection;
+use super::LaneConnection;
 use crate::Outcome;
 
 /// Show a node's slots, waits, loss, traffic and peers as they change. Press q to leave.
@@ -27,7 +27,7 @@ use crate::Outcome;
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
-    node: Connection,
+    node: LaneConnection,
 }
 
 const ASK_EVERY: Duration = Duration::from_secs(1);
