@@ -1,7 +1,8 @@
 //! The client's calls to forget history, on their way to the store (D11).
 //!
-//! One write is under way at a time, and stands for all the calls before it. One that fails is not tried again by itself,
-//! so that each call gets an answer, even while other writes fail.
+//! One write is under way at a time, and stands for all the calls that waited for it. A call that has ended has no part in
+//! later writes, since a lane that lagged then may since have rooted blocks before its slot. A write that fails is not tried
+//! again by itself, so that each call gets an answer, even while other writes fail.
 
 use kestrel_shred::Slot;
 
@@ -16,37 +17,42 @@ pub struct ForgetCall(u64);
 pub struct Forgetting {
     pub is_allowed: bool,
     /// The highest place that any call has named.
-    pub before: Slot,
+    pub highest: Slot,
+    /// The same among the calls that wait for a write.
+    waiting: Option<Slot>,
     latest: ForgetCall,
-    /// The latest call that the write under way stands for, and the same for the last that has succeeded or failed.
+    /// The latest call that the write under way stands for, and the same for the last that has ended, and has failed.
     writing: Option<ForgetCall>,
-    saved: ForgetCall,
+    ended: ForgetCall,
     failed: ForgetCall,
 }
 
 impl Forgetting {
     pub fn ask(&mut self, out: &mut Actions, before: Slot) -> ForgetCall {
-        (self.before, self.latest) = (self.before.max(before), ForgetCall(self.latest.0 + 1));
+        (self.highest, self.waiting) = (self.highest.max(before), self.waiting.max(Some(before)));
+        self.latest.0 += 1;
         self.write_next(out);
         self.latest
     }
 
     /// Ends the write that is under way.
     pub fn conclude(&mut self, out: &mut Actions, is_saved: bool) {
-        let call = self.writing.take().expect("a write is under way");
-        *(if is_saved { &mut self.saved } else { &mut self.failed }) = call;
+        self.ended = self.writing.take().expect("a write is under way");
+        if !is_saved {
+            self.failed = self.ended;
+        }
         self.write_next(out);
     }
 
-    /// Whether a call has succeeded; `None` until it has ended.
+    /// Whether a call has succeeded; `None` until it has ended. Once a later one has failed, it counts as failed too.
     pub fn outcome(&self, call: ForgetCall) -> Option<bool> {
-        (call <= self.saved.max(self.failed)).then_some(call <= self.saved)
+        (call <= self.ended).then_some(call > self.failed)
     }
 
     fn write_next(&mut self, out: &mut Actions) {
-        if self.writing.is_none() && self.outcome(self.latest).is_none() {
+        if let Some(before) = self.waiting.take_if(|_| self.writing.is_none()) {
             self.writing = Some(self.latest);
-            out.write(Write::Forget(self.before));
+            out.write(Write::Forget(before));
         }
     }
 }

@@ -104,7 +104,7 @@ impl Ledger {
         let is_rationed = (is_old && !was_taken)
             || !(has_taken_place(&link.env, slot) || is_rooted)
             || leader.is_none();
-        let stays_rooted = is_rooted && slot >= self.forgetting.before;
+        let stays_rooted = is_rooted && slot >= self.forgetting.highest;
         let needs_note = !stays_rooted && stored.noted != leader && self.may_forget_leaders(link);
         let (Link { env, out, signatures, .. }, equivocations) =
             (&mut *link, &mut self.equivocations);

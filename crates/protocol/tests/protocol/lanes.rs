@@ -662,3 +662,20 @@ fn heads_relay_the_first_waves_of_every_lane_after_a_late_opening() {
         assert_eq!(events.filter(|(_, it)| matches!(it, Event::Complete { .. })).count(), 8);
     }
 }
+
+// Bug 3302.
+#[test]
+fn a_call_to_forget_deletes_nothing_that_only_an_earlier_call_has_named() {
+    let mut net = Net::new(three_lanes(3));
+    let first = grow(&mut net, [None; 3], 0..3);
+    let tips = grow(&mut net, first, 3..18);
+    net.run(800);
+    net.with(0, |it, _| it.allow_forgetting());
+    set_cut(&mut net, 0, &[tips[0], first[1], first[2]]).unwrap();
+    net.with(0, |it, now| it.forget_before(now, Slot(5))).unwrap();
+    set_cut(&mut net, 0, &tips).unwrap();
+    let kept = net.nodes[0].disk.chain();
+    assert_eq!(kept.len(), 1 + 2 * 6);
+    net.with(0, |it, now| it.forget_before(now, Slot(0))).unwrap();
+    assert_eq!(net.nodes[0].disk.chain(), kept);
+}
