@@ -122,6 +122,9 @@ impl Node {
         let mut recovery = Recovery::open(config.disk(), config.folder()?)?;
         crate::open::check_cluster(config, recovery.cluster())?;
         crate::open::check_lanes(config, recovery.lanes())?;
+        if config.allow_forgetting {
+            recovery.expect_forgetting();
+        }
         if let Some(history) = &config.history {
             recovery.set_archive(history.archive.clone())?;
             recovery.set_local_limit(history.local_limit_bytes);

@@ -157,6 +157,30 @@ impl Merger {
         state.ends.lanes().iter().for_each(|lane| extend(state, Slot(lane.0.into())));
     }
 
+    /// Begins each chain that has a gap after that gap, and has the node fill in to where it began. Its earlier blocks
+    /// stay as forks meanwhile. Returns whether any had a gap.
+    pub fn begin_after_gaps(&mut self) -> Result<bool> {
+        let (shared, mut has_gap) = (self.reader.shared.clone(), false);
+        for (lane, row) in self.stranded.clone() {
+            let mut state = shared.state.lock();
+            let (ends, lanes) = (state.ends[lane], state.ends.lanes());
+            if ends.root >= Some(row.root) {
+                continue;
+            }
+            let told = state.instructions.starts.iter().find(|it| lanes.lane_of(it.slot) == lane);
+            let first =
+                ends.start.map(|it| it.block).or(told.copied().filter(|_| ends.root.is_none()));
+            let first = lanes.slot_of(first.map_or(Slot(0), |it| it.slot));
+            let fill_from = &mut Arc::make_mut(&mut state.instructions).fill_from;
+            *fill_from = Some(fill_from.map_or(first, |it| it.min(first)));
+            drop(state);
+            self.start(row.earliest)?;
+            has_gap = true;
+        }
+        self.join_chains();
+        Ok(has_gap)
+    }
+
     fn epoch(&mut self, state: &mut State, frame: Position, epoch: StoredEpoch) {
         if epoch.spec.is_none() {
             self.absent_epochs.insert(epoch.first_slot, epoch.pages);

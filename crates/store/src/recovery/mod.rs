@@ -54,7 +54,8 @@ const RECORDS_PER_SEGMENT: usize = 4096;
 #[derive(Debug, Default)]
 #[non_exhaustive]
 pub struct RecoveryReport {
-    /// The latest rooted block. If a rooted block has been lost, its lane's chain ends before that one.
+    /// The latest rooted block. If a rooted block has been lost, its lane's chain ends before that one,
+    /// unless the folder may have forgotten it. The chain then begins after it.
     pub root: Option<BlockRef>,
     /// How many other blocks are held.
     pub forks: usize,
@@ -127,6 +128,11 @@ impl Recovery {
         self.is_quick = true;
     }
 
+    /// Says that the folder's node may forget. A copy can lack the record of that, and the segments too.
+    pub fn expect_forgetting(&mut self) {
+        self.stock.may_forget = true;
+    }
+
     /// Whether the disk has room to repeat the checkpoint and the index in the log, and to write both anew.
     pub fn has_room(&self) -> Result<bool> {
         self.try_room((0, 0))
@@ -150,8 +156,8 @@ impl Recovery {
     /// read, and how many there are.
     pub fn run(self, mut progress: impl FnMut(usize, usize)) -> Result<RecoveryReport> {
         let (plan, folder) = (self.stock.plan()?, self.stock.folder.clone());
-        // A node that starts can empty its disk into the archive, which a recovery that fails halfway would prevent.
-        if self.stock.objects.is_some()
+        // A node that starts can archive or forget its blocks, which a recovery that fails halfway would prevent.
+        if (self.stock.objects.is_some() || self.stock.may_forget)
             && let Err(error) = self.try_room(self.stock.bytes_to_complete(&plan)?)
             && error.is_full_disk()
             && Reader::open_on(folder.disk.clone(), &folder.path).is_ok()
@@ -295,6 +301,7 @@ impl Rebuild {
         let with_dropped_copies = replay.use_dropped_copies()?;
         let offer = replay.add_other_copies()?;
         replay.settle_freed_forks()?;
+        let has_moved_start = self.may_lack_forgotten_blocks() && replay.begin_after_gaps()?;
         progress(segments.len(), segments.len());
         if adopts {
             (0..segments.end).try_for_each(|number| replay.check_object(number))?;
@@ -306,13 +313,21 @@ impl Rebuild {
         let lost = state.lock().lost.clone();
         let was_interrupted = self.stock.head.is_none_or(|head| head.is_recovering);
         let has_news = lost != known_losses || was_interrupted && !lost.is_empty();
-        if !(has_news || is_index_ahead || offer.is_some() || adopts) {
+        if !(has_news || is_index_ahead || has_moved_start || offer.is_some() || adopts) {
             return Ok((segments.end, None));
         }
         // An object that no record names may be another copy's, and so lack this one's blocks.
         let unnamed = replay.plan.moved.iter().filter(|(_, it)| !it.is_sound).map(|(&it, _)| it);
         let absent = lost.into_iter().chain(unnamed).chain(with_dropped_copies).collect();
         Ok((restate::restate(&self.reader, &absent, replay.parted_roots(), segments.end)?, offer))
+    }
+
+    /// Whether a segment is absent that the node may have removed while the folder was being copied. The copy has no
+    /// record of that. No peer need have those blocks either, so a root that stayed before them might never move.
+    fn may_lack_forgotten_blocks(&self) -> bool {
+        let (stock, state) = (&self.stock, self.reader.shared.state.lock());
+        (stock.may_forget || !state.forgotten.is_empty())
+            && state.lost.iter().any(|it| stock.local.binary_search(it).is_err())
     }
 
     /// Puts an empty segment in the place of each lost one, and lets the log go on in segment `end`. A rooted block of a

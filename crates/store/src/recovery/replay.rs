@@ -317,6 +317,11 @@ impl<'a> Replay<'a> {
         Ok(has_news)
     }
 
+    /// Lets each chain go on from its latest root, even if blocks before that are lost. Returns whether any has moved.
+    pub fn begin_after_gaps(&mut self) -> Result<bool> {
+        self.merger.begin_after_gaps()
+    }
+
     /// Deals with the forks that a prune has freed, whose record is lost.
     pub fn settle_freed_forks(&mut self) -> Result<()> {
         let (reader, objects, moved, files) =

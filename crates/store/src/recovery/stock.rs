@@ -30,6 +30,8 @@ pub struct Stock {
     files: Vec<u32>,
     pub local: Vec<u32>,
     pub objects: Option<Objects>,
+    /// Whether the node's config lets it forget.
+    pub may_forget: bool,
 }
 
 /// What a recovery is to do.
@@ -63,12 +65,12 @@ impl Stock {
         if head.is_none() && checkpoint.is_none() && old.is_none() && local.is_empty() {
             check_identity(&folder, &files)?;
         }
-        Ok(Self { folder, head, checkpoint, old, files, local, objects: None })
+        Ok(Self { folder, head, checkpoint, old, files, local, objects: None, may_forget: false })
     }
 
     /// The folder as it is now, with the same archive.
     pub fn taken_again(self) -> Result<Self> {
-        Ok(Self { objects: self.objects, ..Self::of(self.folder)? })
+        Ok(Self { objects: self.objects, may_forget: self.may_forget, ..Self::of(self.folder)? })
     }
 
     /// Lists the archive. Unless it is to be adopted, it must be the one that the folder knows.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use kestrel_protocol::{Instructions, Recovered, StoreReader, Write};
-use kestrel_shred::{Lanes, Slot};
+use kestrel_shred::{Lane, Lanes, Slot};
 use kestrel_store::{Error, Reader, Recovery};
 use kestrel_testkit::{FrailArchive, FrailDisk};
 
@@ -255,7 +255,13 @@ fn a_segment_that_is_lost_is_not_taken_for_forgotten() {
         let reader = frail.store.reader();
         let lacking = blocks[20..].iter().filter(|it| reader.read_block(it.info.block).is_err());
         lacking.for_each(|block| apply(&mut frail.store, &block.writes()));
-        apply(&mut frail.store, &[root(&blocks[20..])]);
+        // Without the index, the chain begins after the gap, and is filled in from there.
+        while let Some(parent) = reader.start(Lane(0)).unwrap().parent.filter(|it| it.slot.0 >= 20)
+        {
+            assert!(loses_caches && frail.recovered.instructions.fill_from == Some(Slot(20)));
+            apply(&mut frail.store, &[Write::Extend(parent)]);
+        }
+        assert_eq!(reader.root(), Some(blocks[39].info.block));
         assert_has_just(&frail, &blocks[20..]);
     }
 }
