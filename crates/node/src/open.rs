@@ -42,6 +42,14 @@ pub(crate) fn open(
     }
     let (mut store, recovered) = Store::open_on(config.disk(), data_dir, config.cluster.id())?;
     check_folder(config, &store.reader())?;
+    if let Some((file, offset)) = store.torn_end() {
+        tracing::warn!(
+            file = %file.display(),
+            offset,
+            "erasing the torn end of the log; after a crash that is normal, but if the disk is failing, \
+             the last confirmed writes may be lost"
+        );
+    }
     store.set_cache_bytes(config.cache_bytes);
 
     kestrel_shred::warm_up();

@@ -1,8 +1,8 @@
 //! The head: how far the log is known to be durable.
 //!
-//! It is overwritten after a commit has been synced, and is synced itself only after a checkpoint. So it may lag, but is
-//! never ahead: a log that ends before its head has lost something that no crash could have taken.
-//! It lies within one sector, so a power cut leaves each copy either old or new.
+//! It is overwritten after a commit has been synced, and is synced itself only after a checkpoint, a floor or a term, and
+//! when the node is idle. So it may lag, but is never ahead: a log that ends before its head has lost something that no
+//! crash could have taken. It lies within one sector, so a power cut leaves each copy either old or new.
 
 use crate::error::{Error, Result};
 use crate::format::codec::{Codec, fields};

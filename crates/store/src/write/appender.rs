@@ -106,6 +106,11 @@ impl Appender {
         self.synced.at
     }
 
+    /// Whether anything after the end has yet to be erased.
+    pub fn has_torn_end(&self) -> bool {
+        self.dirty > self.end.at.offset.into()
+    }
+
     /// The bytes of sets and records that wait for the next frame.
     pub fn unwritten(&self) -> usize {
         self.data.len() - PAGE + self.records.len()

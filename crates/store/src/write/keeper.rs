@@ -32,8 +32,10 @@ pub struct Keeper(Arc<Inner>);
 
 struct Inner {
     shared: Arc<Shared>,
-    /// What the file `head` says. It is locked for a whole step.
-    head: Mutex<Head>,
+    /// It is locked for a whole step.
+    step: Mutex<()>,
+    /// What the file `head` says, and whether that has been synced.
+    head: Mutex<(Head, bool)>,
     /// The latest segment that this process has made. One that it found may not be durable.
     made: Mutex<(u32, Tag)>,
     /// The most pages of old runs that a checkpoint merges. A merge needs room for a second copy, so this begins again
@@ -51,7 +53,8 @@ impl Keeper {
         let head = *shared.head.lock();
         Self(Arc::new(Inner {
             shared,
-            head: head.into(),
+            step: Mutex::default(),
+            head: (head, true).into(),
             made: (last_segment, Tag::NONE).into(),
             merged_pages: usize::MAX.into(),
             rests_until: None.into(),
@@ -98,14 +101,14 @@ impl Keeper {
 
     /// The part of a step that the writer would not do by itself when it is needed.
     pub(crate) fn tidy(&self) -> Result<()> {
-        let mut written = self.0.head.lock();
-        let results = [self.write_head(&mut written), self.free(), self.write_checkpoint()];
-        results.into_iter().collect::<Result<()>>().and_then(|()| self.write_head(&mut written))
+        let _step = self.0.step.lock();
+        let results = [self.write_head(false), self.free(), self.write_checkpoint()];
+        results.into_iter().collect::<Result<()>>().and_then(|()| self.write_head(false))
     }
 
     fn tidy_but_for_checkpoint(&self) -> Result<()> {
-        let mut written = self.0.head.lock();
-        self.write_head(&mut written).and(self.free())
+        let _step = self.0.step.lock();
+        self.write_head(false).and(self.free())
     }
 
     /// Tidies a disk that has room for the checkpoint, and so many `spare_bytes` for merging runs.
@@ -138,15 +141,20 @@ impl Keeper {
         Ok(made.1)
     }
 
-    fn write_head(&self, written: &mut Head) -> Result<()> {
+    /// Durably records how far the log has been synced, so that damage up to there cannot pass for a torn write.
+    /// This does not wait for a step.
+    pub fn save_head(&self) -> Result<()> {
+        self.write_head(true)
+    }
+
+    fn write_head(&self, must_sync: bool) -> Result<()> {
+        let (written, is_synced) = &mut *self.0.head.lock();
         let (folder, head) = (&self.0.shared.folder, self.head());
-        if head != *written {
+        if head != *written || must_sync && !*is_synced {
             // Without the sync, a start would have to write the checkpoint again before a full disk could be freed.
-            match head.checkpointed == written.checkpointed {
-                true => head.overwrite(folder)?,
-                false => head.save(folder)?,
-            }
-            *written = head;
+            let syncs = must_sync || head.checkpointed != written.checkpointed;
+            if syncs { head.save(folder) } else { head.overwrite(folder) }?;
+            (*written, *is_synced) = (head, syncs);
         }
         Ok(())
     }

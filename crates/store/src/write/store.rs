@@ -1,6 +1,6 @@
 //! The store: opening a folder, and the calls of its one writer.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 
 use kestrel_protocol::{LedSlots, Recovered, Write};
@@ -34,6 +34,7 @@ pub struct Store {
     /// Whether the caller runs the keeper.
     has_lent_keeper: bool,
     is_new: bool,
+    torn_end: Option<(PathBuf, u64)>,
 }
 
 /// Lets another thread change the folder for as long as its store is open.
@@ -104,7 +105,10 @@ impl Store {
         }
         shared.head.lock().synced = end.at;
         let keeper = Keeper::new(shared.clone(), end.at.segment, lock);
-        let log = Log::new(shared, keeper.clone(), opening::appender(&folder, end)?);
+        let appender = opening::appender(&folder, end)?;
+        let place = (folder.path_of(Name::Segment(end.at.segment)), end.at.offset.into());
+        let torn_end = appender.has_torn_end().then_some(place);
+        let log = Log::new(shared, keeper.clone(), appender);
         let mut writer = Writer::new(log, reader.clone());
         // A power cut may have undone the reserve's move to the last segment.
         for end in sealed {
@@ -123,13 +127,22 @@ impl Store {
         let writer = Arc::new(Mutex::new(writer));
         let loan = WriterLoan(Arc::new(Arc::downgrade(&writer).into()));
         keeper.set_sweeper(Sweeper::new(reader.clone(), loan.clone()));
-        Ok((Self { reader, writer, loan, keeper, has_lent_keeper: false, is_new }, recovered))
+        Ok((
+            Self { reader, writer, loan, keeper, has_lent_keeper: false, is_new, torn_end },
+            recovered,
+        ))
     }
 
     /// Whether the folder has never been opened before. Only one store ever says so of it, whatever
     /// crashes follow.
     pub fn is_new(&self) -> bool {
         self.is_new
+    }
+
+    /// The file and the offset after which this store has found something else than whole frames, and erases it. A crash
+    /// leaves that, but so does damage to the last commits before one.
+    pub fn torn_end(&self) -> Option<&(PathBuf, u64)> {
+        self.torn_end.as_ref()
     }
 
     /// Sets the size of the cache that serves the sets written in the last second. The default is 0.
@@ -179,7 +192,11 @@ impl Store {
     /// the sets that were written since the last sync must be written again too. A write that was
     /// reported as failed may still turn out to be on disk after a restart.
     pub fn apply(&mut self, writes: &[Write]) -> Vec<Result<()>> {
-        let results = self.writer.lock().apply(writes);
+        let mut results = self.writer.lock().apply(writes);
+        // No peer can give back a floor or a term, so damage to its record must be noticed from the first moment.
+        for (_, result) in writes.iter().zip(&mut results).filter(|it| guards_signing(it.0)) {
+            *result = result.clone().and_then(|()| self.keeper.save_head());
+        }
         if !self.has_lent_keeper {
             // What fails is tried again after the next batch.
             let _ = self.keeper.sweep();
@@ -211,6 +228,10 @@ impl Store {
         }
         let _ = self.keeper.tidy();
     }
+}
+
+fn guards_signing(write: &Write) -> bool {
+    matches!(write, Write::Instructions(it) if it.signing_floor.is_some() || it.term.is_some())
 }
 
 impl std::fmt::Debug for Store {
