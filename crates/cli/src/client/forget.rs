@@ -11,6 +11,7 @@ use crate::Outcome;
 ///
 /// Each lane's root stays, as do proofs, epochs and the record of signed slots.
 #[derive(clap::Args)]
+#[command(mut_arg("api", |api| api.conflicts_with("config")))]
 pub struct Args {
     /// The first slot whose blocks are kept.
     #[arg(long, value_name = "SLOT")]

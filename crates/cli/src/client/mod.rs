@@ -100,8 +100,8 @@ struct Connection {
     /// [env: KESTREL_CONFIG].
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
-    /// HOST:PORT or unix:PATH, instead of a config [env: KESTREL_API] [default: 127.0.0.1:7500].
-    #[arg(long, value_name = "ADDRESS", conflicts_with = "config")]
+    /// HOST:PORT or unix:PATH. It overrides a config [env: KESTREL_API] [default: 127.0.0.1:7500].
+    #[arg(long, value_name = "ADDRESS")]
     api: Option<String>,
     /// The file with the node's token. Over TCP, calls that change the node need it
     /// [env: KESTREL_TOKEN_FILE].
