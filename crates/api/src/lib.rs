@@ -7,6 +7,7 @@ mod address;
 pub mod client;
 mod convert;
 mod peer_table;
+mod pem;
 pub mod server;
 mod token;
 

@@ -142,6 +142,9 @@ fn complain(error: anyhow::Error) -> ExitCode {
     ExitCode::from(2)
 }
 
+/// The command's connections run on a second thread. So they answer the node's pings while the command waits for its
+/// input, its output or a child.
 fn on_runtime(command: impl Future<Output = Outcome>) -> Outcome {
-    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(command)
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    runtime.worker_threads(1).enable_all().build()?.block_on(command)
 }

@@ -12,10 +12,12 @@ use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use tokio_rustls::rustls::server::ParsedCertificate;
 use tokio_rustls::rustls::{DigitallySignedStruct, Error, RootCertStore, SignatureScheme};
 
+use crate::pem::unmarked;
+
 /// Takes a certificate that one in `pem` has issued for the node's name, or the very first one in `pem`. Only the holder
 /// of that one's key can show it, so its issuer, names and dates do not matter.
 pub(super) fn verifier(pem: &[u8]) -> Arc<dyn ServerCertVerifier> {
-    let certificates = || CertificateDer::pem_slice_iter(pem).map_while(Result::ok);
+    let certificates = || CertificateDer::pem_slice_iter(unmarked(pem)).map_while(Result::ok);
     let mut authorities = RootCertStore::empty();
     authorities.add_parsable_certificates(certificates());
     #[allow(deprecated, reason = "tonic uses ring too, and one provider is enough")]

@@ -22,6 +22,7 @@ use zeroize::Zeroizing;
 use super::credentials::Credentials;
 use super::remote_signer::RemoteSigner;
 use crate::address::Address;
+use crate::pem::unmarked;
 use crate::token::Token;
 
 /// How to serve a node. The default listens nowhere.
@@ -64,8 +65,7 @@ pub struct Tls {
 impl Tls {
     /// The identity with this certificate chain and private key.
     pub fn from_pem(certificate: &[u8], key: &[u8]) -> Self {
-        let unmarked = |pem: &[u8]| pem.strip_prefix("\u{feff}".as_bytes()).unwrap_or(pem).to_vec();
-        Self { certificate: unmarked(certificate), key: unmarked(key).into() }
+        Self { certificate: unmarked(certificate).to_vec(), key: unmarked(key).to_vec().into() }
     }
 
     pub(super) fn acceptor(&self) -> Result<TlsAcceptor, ServeError> {

@@ -10,8 +10,9 @@ use kestrel_api::client::Message;
 use kestrel_api::{Client, Code, Status};
 use kestrel_node::{Bytes, PublicKey, Topic};
 use serde_json::json;
+use tokio::time::{Instant, timeout_at};
 
-use super::{Connection, narrowed, read_input};
+use super::{Connection, narrowed, no_answer, read_input};
 use crate::Outcome;
 
 /// What `send` and `ask` share.
@@ -35,9 +36,13 @@ impl Contents {
         call: impl AsyncFnOnce(Client, Topic, Vec<u8>) -> Result<T, Status>,
     ) -> Result<T> {
         let bytes = read_input(&self.file)?;
-        let call = call(self.node.open().await?, Topic(self.topic), bytes);
+        let end = Instant::now() + Duration::from_secs(self.wait.into());
+        let client = timeout_at(end, self.node.open()).await;
+        let why = "the node does not answer, and nothing was sent";
+        let call =
+            call(client.map_err(|elapsed| no_answer(why, elapsed))??, Topic(self.topic), bytes);
         let why = format!("gave up after {} s; the message may have been delivered", self.wait);
-        let outcome = tokio::time::timeout(Duration::from_secs(self.wait.into()), call).await;
+        let outcome = timeout_at(end, call).await;
         Ok(outcome.unwrap_or(Err(Status::deadline_exceeded(why)))?)
     }
 }
