@@ -149,6 +149,10 @@ impl Follow {
         match message {
             Message::Follow(nonce, follow) => {
                 self.handle_follow(env, out, from, (nonce, follow))?;
+                link.tell_a_move(from, nonce);
+            }
+            Message::Moved(_, key, address) if self.upstreams.has(from) => {
+                link.note_told_move(&key, address)?;
             }
             Message::Offer(nonce, offer) => {
                 let feeder = self.upstreams.feeder();

@@ -33,6 +33,7 @@ use crate::wire::age::Ages;
 use crate::wire::freshness::Freshness;
 use crate::wire::greeting::Greeting;
 use crate::wire::message::Message;
+use crate::wire::nonce::Nonce;
 use crate::wire::vote::Topic;
 
 /// A released index rests for the length of a slot and this long. That outlasts any broadcast whose
@@ -264,6 +265,22 @@ impl Link {
     /// The members that this node has found away from their listed addresses.
     pub fn moves(&self) -> Vec<Moved> {
         self.moves.found(&self.env)
+    }
+
+    /// Tells a follower, whose request had this `nonce`, of one member that has moved, if any has (M8).
+    pub fn tell_a_move(&mut self, follower: ValidatorIndex, nonce: Nonce) {
+        if let Some((key, address)) = self.moves.one_to_tell(&self.env, &self.out, nonce.0) {
+            self.out.send_message(&self.env, follower, &Message::Moved(nonce, key, address));
+        }
+    }
+
+    /// Takes an upstream's word that the member with this `key` is at `address` (M8).
+    pub fn note_told_move(
+        &mut self,
+        key: &PublicKey,
+        address: SocketAddr,
+    ) -> Result<(), DropReason> {
+        self.moves.note_told(&self.env, key, address)
     }
 
     /// Takes one of the [`moves`](Self::moves) of an earlier process (M5). Returns false, and does nothing, while

@@ -1,4 +1,4 @@
-//! Finding the members that are not at their listed addresses, and being found (M1 to M7).
+//! Finding the members that are not at their listed addresses, and being found (M1 to M8).
 //!
 //! The rule is that a member is sent its packets where it has answered a challenge. If it answers at two addresses,
 //! the host of the higher [`Rank`] counts.
@@ -12,6 +12,7 @@
 //! how a node finds a [`Twin`]. See journal/moving-validators.md.
 
 mod budget;
+mod hearsay;
 mod search;
 mod survey;
 
@@ -23,6 +24,7 @@ use std::time::Duration;
 use kestrel_shred::{PublicKey, Slot};
 
 use self::budget::{Budget, Work};
+use self::hearsay::Hearsay;
 use self::search::{Entry, Search};
 pub use self::survey::PeersTime;
 use self::survey::Survey;
@@ -121,6 +123,7 @@ pub(crate) struct Moves {
     twin: Option<Answered>,
     /// At most one entry for each validator.
     movers: BTreeMap<ValidatorIndex, Mover>,
+    hearsay: Hearsay,
     budget: Budget,
     survey: Survey,
     search: Search,
@@ -221,7 +224,12 @@ impl Moves {
         for peer in turns.map(|index| ValidatorIndex(index as u32)) {
             let to = if peer == me { rival } else { env.cluster.address(peer, env.now) };
             if env.cluster.hears(peer, env.now) {
-                send(env, out, (peer, to), Move::Notice(env.public_key, address));
+                let is_found = self.movers.get(&peer).is_some_and(|it| !it.at.is_silent(env, out));
+                let told =
+                    self.hearsay.address_of(peer).filter(|&it| it != to && peer != me && !is_found);
+                for to in told.into_iter().chain([to]) {
+                    send(env, out, (peer, to), Move::Notice(env.public_key, address));
+                }
             }
         }
     }
@@ -447,6 +455,35 @@ impl Moves {
     /// Begins the search afresh, since its pair keys came from keys that this node no longer has.
     pub(crate) fn note_new_keys(&mut self) {
         self.search = Search::default();
+    }
+}
+
+/// What upstreams tell their followers (M8).
+impl Moves {
+    /// One of the members that have moved, which `turn` chooses. A node that is no member passes on what it was told.
+    pub(crate) fn one_to_tell(
+        &self,
+        env: &Env,
+        out: &Outputs,
+        turn: u64,
+    ) -> Option<(PublicKey, SocketAddr)> {
+        let answering = self.movers.iter().filter(|(_, it)| !it.at.is_silent(env, out));
+        let found = answering.map(|(&peer, it)| (peer, it.at.address));
+        let all = (found.chain(env.me.zip(self.own.address)))
+            .chain(self.hearsay.iter().filter(|_| !env.is_member()))
+            .filter(|&(peer, address)| address != listed(env, peer));
+        let nth = out.peers.mac(("tell", turn)).checked_rem(all.clone().count() as u64)?;
+        all.map(|(peer, address)| (*env.cluster.key(peer), address)).nth(nth as usize)
+    }
+
+    pub(crate) fn note_told(
+        &mut self,
+        env: &Env,
+        key: &PublicKey,
+        address: SocketAddr,
+    ) -> Result<(), DropReason> {
+        self.hearsay.note(env.cluster.index_of(key).ok_or(DropReason::NoEpoch)?, address);
+        Ok(())
     }
 }
 

@@ -1,15 +1,17 @@
 //! Everything that travels besides shreds. A message that does not fit its path is split into parts.
 
 use std::mem::take;
+use std::net::SocketAddr;
 
 use bytes::{Buf, BufMut};
-use kestrel_shred::{BlockId, BlockRef, Header, Malformed, SetId, Slot};
+use kestrel_shred::{BlockId, BlockRef, Header, Malformed, PublicKey, SetId, Slot};
 
 use crate::wire::booking::{Book, Booked};
 use crate::wire::feedback::Report;
 use crate::wire::fields::{array, slot};
 use crate::wire::introduction::Introduction;
 use crate::wire::lease::{Follow, Offer, Trace};
+use crate::wire::moves::{address, address_bytes};
 use crate::wire::nonce::{Nonce, ProcessId};
 use crate::wire::packet::{Body, Route};
 use crate::wire::part::Part;
@@ -63,6 +65,8 @@ pub enum Message {
     Follow(Nonce, Follow),
     /// The upstream's answer.
     Offer(Nonce, Offer),
+    /// Beside an offer: the member with this key has moved to this address.
+    Moved(Nonce, PublicKey, SocketAddr),
     /// A follower looks for a ring of feeds. The nonce is that of the first sender.
     Trace(Nonce, Trace),
     /// A follower asks an upstream that it trusts for its root and the names of its epochs.
@@ -176,6 +180,7 @@ const DECIDED: u8 = 23;
 const ASK_EPOCH: u8 = 24;
 const EPOCH_PART: u8 = 25;
 const TRACE: u8 = 26;
+const MOVED: u8 = 27;
 const STATUS: u8 = 30;
 const WISH: u8 = 35;
 const GRANT: u8 = 36;
@@ -326,6 +331,9 @@ impl Message {
                 offer.write_to(&mut out);
                 out
             }
+            Self::Moved(nonce, key, address) => {
+                [start(MOVED, nonce.0), key.0.into(), address_bytes(*address)].concat()
+            }
             Self::Trace(nonce, trace) => {
                 let mut out = start(TRACE, nonce.0);
                 trace.write_to(&mut out);
@@ -449,7 +457,7 @@ impl Message {
     /// Whether an encoded message is of a type that this release does not have (W12).
     pub(crate) fn is_unknown(bytes: &[u8]) -> bool {
         let is_known = |kind: u8| {
-            matches!(kind, PROBE..=ASK_RELAY_MAP | CLOCK..=RECEIPT | FOLLOW..=TRACE | STATUS)
+            matches!(kind, PROBE..=ASK_RELAY_MAP | CLOCK..=RECEIPT | FOLLOW..=MOVED | STATUS)
                 || matches!(
                     kind,
                     WISH | GRANT
@@ -501,7 +509,7 @@ impl Message {
             }
             Some(SHOWN) => Flow::Evidence,
             Some(PATH_PROBE) => Flow::Request,
-            Some(PATH_ECHO) => Flow::Answer,
+            Some(PATH_ECHO | MOVED) => Flow::Answer,
             _ => Flow::AmongMembers,
         }
     }
@@ -546,6 +554,7 @@ impl Message {
             BOOKED => Self::Booked(nonce, Booked::read(rest)?),
             FOLLOW => Self::Follow(nonce, Follow::read(rest)?),
             OFFER => Self::Offer(nonce, Offer::read(rest)?),
+            MOVED => Self::Moved(nonce, PublicKey(array(rest)?), address(rest)?),
             TRACE => Self::Trace(nonce, Trace::read(rest)?),
             ASK_DECIDED => Self::AskDecided(nonce),
             DECIDED => Self::Decided(nonce, Decided::read(rest)?),

@@ -133,7 +133,7 @@ pub(crate) fn address_bytes(address: SocketAddr) -> Vec<u8> {
     [&ip.octets()[..], &address.port().to_le_bytes()].concat()
 }
 
-fn address(rest: &mut &[u8]) -> Option<SocketAddr> {
+pub(super) fn address(rest: &mut &[u8]) -> Option<SocketAddr> {
     let ip = Ipv6Addr::from(array::<16>(rest)?);
     Some(canonical((ip, rest.get_u16_le()).into())).filter(|&it| is_unicast(it))
 }

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use kestrel_node::protocol::{PublishError, Write};
 use kestrel_node::{
     BlockRef, BookingFault, Config, Error, FeedPolicy, Lane, Node, NotReady, ScheduleKind,
-    SecretKey, SignerFault, Slot, StartError, TakeoverError, Term, Ticket, generate_key,
+    SecretKey, SignerFault, Slot, StartError, TakeoverError, Term, Ticket, Topic, generate_key,
 };
 use kestrel_store::OsDisk;
 use kestrel_testkit::FillingDisk;
@@ -142,6 +142,34 @@ async fn until_standing_by(node: &Node) -> Result<(), Error> {
 
 async fn take_over(node: &Node) -> Result<Term, Error> {
     node.take_over(&node.bid().await?).await
+}
+
+// Bug 3352.
+#[test]
+fn the_last_validator_to_fail_over_finds_the_spares_of_the_others() {
+    run(async {
+        let mut rig = Rig::new(2);
+        rig.file.validators.iter_mut().for_each(|it| it.books_slots = true);
+        rig.keys.extend([generate_key(), generate_key()]);
+        (rig.file.schedule, rig.file.leaders) = (ScheduleKind::Consensus, Vec::new());
+        let (first, mut last) = (config(&rig, SPARE), config(&rig, SPARE + 1));
+        last.key = rig.keys[1].clone();
+        last.upstreams.push(first.public_address.unwrap().to_string().parse().unwrap());
+        let old = [start(config(&rig, 0)).await?, start(config(&rig, 1)).await?];
+        let spares = [start(first).await?, start(last).await?];
+        for (spare, old) in spares.iter().zip(old) {
+            old.shutdown().await;
+            take_over(spare).await?;
+        }
+        let mut votes = spares[0].votes(Topic(0)).await?;
+        loop {
+            spares[1].send_vote(spares[0].key(), Topic(0), "here").await?;
+            tokio::select! {
+                vote = votes.next() => return vote.map(|it| assert_eq!(it.from, spares[1].key())),
+                () = pause() => {}
+            }
+        }
+    });
 }
 
 // Bugs 893, 944, 1349 and 1528.
