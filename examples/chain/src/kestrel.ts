@@ -22,6 +22,8 @@ function method<K extends keyof Calls>(name: K) {
 
 /** A block's id, in hex, ends with its slot. */
 export const slotOf = (id: string): number => Number(Buffer.from(id, 'hex').readBigUInt64LE(24));
+export const later = (a?: string, b?: string): string | undefined =>
+  !a || (b && slotOf(b) > slotOf(a)) ? b : a;
 export const ref = (id?: string) => (id ? { id: Buffer.from(id, 'hex') } : undefined);
 
 export class Kestrel {

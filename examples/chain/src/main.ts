@@ -5,7 +5,7 @@ import { setTimeout as sleep } from 'node:timers/promises';
 import { Blocks, type Certificate } from './blocks.js';
 import { type Config, Topic } from './config.js';
 import { Consensus, type Vote } from './consensus.js';
-import { Kestrel, ref } from './kestrel.js';
+import { Kestrel, later, ref } from './kestrel.js';
 import { Pool } from './pool.js';
 import { type Head, State } from './state.js';
 import { answer, fetchSnapshot, type Question } from './sync.js';
@@ -20,7 +20,7 @@ export interface Line {
 const print = (line: Line): void => console.log(JSON.stringify(line));
 const report = (error: unknown): void => print({ error: String(error) });
 /** Whatever fails here is made up for by a later slot, or by the next attachment. */
-const spawn = (task: () => Promise<unknown>): void => void Promise.resolve().then(task).catch(report);
+const spawn = (task: () => unknown): void => void Promise.resolve().then(task).catch(report);
 const parse = <T>(data: Buffer): T => JSON.parse(data.toString()) as T;
 
 const config = parse<Config>(readFileSync(process.argv[2]));
@@ -39,8 +39,8 @@ async function executeUpTo(id: string): Promise<void> {
     const snapshot = await state.execute(block);
     print({ executed: { ...state.head, submitted: pool.settle(block), digest: snapshot?.digest } });
     blocks.dropBefore(block.slot);
-    // A joiner fetches the blocks from its snapshot on, so those of the older one stay.
-    if (snapshot) spawn(() => node.call('ForgetBefore', { slot: state.snapshots[0].head.slot }));
+    const slot = state.keptFrom();
+    if (snapshot && slot) spawn(() => node.call('ForgetBefore', { slot }));
   }
 }
 
@@ -61,8 +61,14 @@ async function leadOwnSlots(me: string): Promise<never> {
   }
 }
 
-createInterface(process.stdin).on('line', (it) => pool.submit(it));
-setInterval(() => spawn(() => pool.sendSubmitted()), 20);
+createInterface(process.stdin).on('line', (it) => {
+  spawn(() => pool.submit(it));
+  if (pool.isFull()) process.stdin.pause();
+});
+setInterval(() => {
+  if (!pool.isFull()) process.stdin.resume();
+  spawn(() => pool.sendSubmitted());
+}, 20);
 if (config.seat) void leadOwnSlots(config.validators[config.seat.index].node);
 
 await node.stayAttached(async (listen) => {
@@ -73,8 +79,8 @@ await node.stayAttached(async (listen) => {
     print({ synced: { ...state.head, ms: Date.now() - began } });
   }
   const { root } = await node.call('GetStatus', {});
-  if (!root && config.upstreams) await node.call('StartFrom', { block: ref(state.head.id) });
-  await node.call('SetRoot', { block: ref(consensus.promises.final ?? state.head.id), last: true });
+  if (!root && state.head.id) await node.call('StartFrom', { block: ref(state.head.id) });
+  await node.call('SetRoot', { block: ref(later(consensus.promises.final, state.head.id)), last: true });
   if (config.seat) await node.call('AllowSigningFrom', { slot: consensus.promises.ledIn + 1 });
 
   listen(

@@ -48,6 +48,11 @@ export class State {
     return replace(this.path, bytes, JSON.stringify({ head, digest }));
   }
 
+  /** The slot before which blocks may be forgotten. A joiner, or a peer that was down, fetches those since the older snapshot. */
+  keptFrom(): number | undefined {
+    return this.snapshots.at(-2)?.head.slot;
+  }
+
   async adopt(snapshot: Snapshot): Promise<void> {
     await this.store(snapshot);
     this.restore(snapshot);
