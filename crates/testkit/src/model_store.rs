@@ -29,6 +29,8 @@ pub struct ModelStore {
     pub buffers_sets: bool,
     /// While this is set, the store cannot tell who signed a rooted block.
     pub is_chain_unreadable: bool,
+    /// Whether reads of witnesses fail.
+    pub are_witnesses_unreadable: bool,
     /// Whether a process has started on it.
     pub was_opened: bool,
     /// The sets that were written and have not been claimed since, by slot.
@@ -428,8 +430,13 @@ impl StoreReader for ModelStore {
     }
 
     fn witnesses(&mut self, slot: Slot) -> Vec<Witness> {
+        self.try_witnesses(slot).unwrap_or_default()
+    }
+
+    fn try_witnesses(&mut self, slot: Slot) -> Result<Vec<Witness>, Unreadable> {
         let from_slot = self.witnesses.range((slot, SetId::default())..);
-        from_slot.take_while(|(key, _)| key.0 == slot).map(|(_, it)| it.clone()).collect()
+        let of_slot = from_slot.take_while(|(key, _)| key.0 == slot).map(|(_, it)| it.clone());
+        (!self.are_witnesses_unreadable).then(|| of_slot.collect()).ok_or(Unreadable)
     }
 
     fn last_witnessed(&mut self, until: Slot) -> Option<Slot> {

@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use kestrel_link::io::compute::Compute;
+use kestrel_link::wire::shown::SHOWN_PER_MESSAGE;
 use kestrel_shred::{EquivocationProof, Half, SetId, Shred, SignedHeader, Slot, Witness};
 
 use crate::equivocation::leaders::StoredLeader;
@@ -20,7 +21,9 @@ pub struct Comparison {
     /// covers the sets before it. So if two nodes have headers that conflict, one of these at one node
     /// conflicts with a header at the other.
     pub run_ends: Vec<SignedHeader>,
-    /// Whether a block of the slot could not be read, as one in the archive, so that a conflict may have been missed.
+    /// A whole shred of each of the first few of those runs that has one.
+    pub run_shreds: Vec<Shred>,
+    /// Whether the slot's witnesses or a block of it could not be read, as one in the archive, so that a conflict may have been missed.
     pub is_partial: bool,
     /// Whether it was allowed to wait for the archive.
     pub is_with_archive: bool,
@@ -47,10 +50,11 @@ impl<'a> SlotEvidence<'a> {
         mut witnesses: Vec<Witness>,
     ) -> Self {
         // The witnesses are read first, since a block that is rooted meanwhile takes their place.
-        witnesses.extend(store.witnesses(slot));
+        let stored = store.try_witnesses(slot);
         let is_rooted = store.rooted_signer(slot) != Ok(None);
         let blocks = store.blocks(slot);
-        let mut is_partial = is_rooted && blocks.is_empty();
+        let mut is_partial = stored.is_err() || (is_rooted && blocks.is_empty());
+        witnesses.extend(stored.into_iter().flatten());
         let shreds = witnesses.iter().filter_map(Witness::shred);
         let mut whole = BTreeSet::from_iter(shreds.map(|it| it.signed_header().id()));
         for block in blocks {
@@ -99,11 +103,14 @@ impl<'a> SlotEvidence<'a> {
             run_ends.extend(runs.map(|run| run[0]).filter(|_| proof.is_none()));
             proofs.extend(proof);
         }
+        let shown = run_ends.iter().take(SHOWN_PER_MESSAGE);
+        let run_shreds = shown.filter_map(|it| self.linked_shreds(it).into_iter().next()).collect();
         Comparison {
             slot: self.slot,
             leader: StoredLeader::read(self.store, self.slot),
             proofs,
             run_ends,
+            run_shreds,
             is_partial: self.is_partial,
             is_with_archive: false,
         }

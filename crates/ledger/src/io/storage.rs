@@ -264,6 +264,11 @@ pub trait StoreReader {
     /// The witnesses of a slot.
     fn witnesses(&mut self, slot: Slot) -> Vec<Witness>;
 
+    /// The same, for a caller that must tell a failed read from a slot without any.
+    fn try_witnesses(&mut self, slot: Slot) -> Result<Vec<Witness>, Unreadable> {
+        Ok(self.witnesses(slot))
+    }
+
     /// The latest slot up to `until` that has a witness.
     fn last_witnessed(&mut self, until: Slot) -> Option<Slot>;
 

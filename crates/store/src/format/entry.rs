@@ -33,6 +33,11 @@ impl Table {
         Key { table: self, slot, lane: 0, id }
     }
 
+    /// Whether an `older` value still counts beside a `newer` one with its key. Only a shred does, beside its header.
+    pub fn keeps_older(self, older: &[u8], newer: &[u8]) -> bool {
+        self == Self::Evidence && self.prefers(older, newer)
+    }
+
     /// Whether `value` says more than `other`, which has the same key. A shred has its header in it. A weak proof is
     /// the longer kind, but its signer may have made it of two shreds of one version.
     pub fn prefers(self, value: &[u8], other: &[u8]) -> bool {

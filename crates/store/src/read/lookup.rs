@@ -8,7 +8,7 @@ use bytes::Bytes;
 
 use crate::error::Result;
 use crate::format::checkpoint::Checkpoint;
-use crate::format::entry::{Entry, Key};
+use crate::format::entry::{Entry, Key, Table};
 use crate::format::run::Run;
 use crate::read::shared::Shared;
 use crate::state::index::Entries;
@@ -102,7 +102,11 @@ impl Search {
 
     /// Returns whether to go on.
     fn offer(&mut self, rank: usize, key: &Key, value: &Bytes) -> bool {
-        if self.keys.contains(key) && self.found.get(key).is_none_or(|held| held.0 < rank) {
+        let replaces = |(held_rank, held): &(usize, Bytes)| match *held_rank < rank {
+            true => !key.table.keeps_older(held, value),
+            false => key.table.keeps_older(value, held),
+        };
+        if self.keys.contains(key) && self.found.get(key).is_none_or(replaces) {
             self.found.insert(*key, (rank, value.clone()));
             if self.found.len() > self.limit {
                 _ = if self.is_backwards { self.found.pop_first() } else { self.found.pop_last() };
@@ -125,7 +129,9 @@ impl Search {
 
     fn in_run(&mut self, shared: &Shared, rank: usize, run: &Run) -> Result<()> {
         let (first, last) = (self.keys.start(), self.keys.end());
-        let is_superseded = first == last && self.found.get(first).is_some_and(|it| it.0 > rank);
+        let is_superseded = first == last
+            && first.table != Table::Evidence
+            && self.found.get(first).is_some_and(|it| it.0 > rank);
         if is_superseded || !run.overlaps(&self.keys) {
             return Ok(());
         }

@@ -410,9 +410,14 @@ impl StoreReader for Reader {
     }
 
     fn witnesses(&mut self, slot: Slot) -> Vec<Witness> {
+        self.try_witnesses(slot).unwrap_or_default()
+    }
+
+    fn try_witnesses(&mut self, slot: Slot) -> Result<Vec<Witness>, Unreadable> {
         let entries = self.shared.entries(Table::Evidence.keys(slot..=slot), Want::ALL);
-        let kept = entries.iter().flatten().filter(|_| !self.has_forgotten(slot));
-        kept.filter_map(|(_, bytes)| Witness::from_bytes(bytes).ok()).collect()
+        let kept = entries.map_err(|_| Unreadable)?.into_iter();
+        let kept = kept.filter(|_| !self.has_forgotten(slot));
+        Ok(kept.filter_map(|(_, bytes)| Witness::from_bytes(&bytes).ok()).collect())
     }
 
     fn last_witnessed(&mut self, mut until: Slot) -> Option<Slot> {

@@ -2,7 +2,7 @@
 //!
 //! It repeats what the log says, so that a lookup needs neither a search of the log nor the archive.
 //! New entries are in memory. Those of sealed segments go to [runs](Run), of which memory has only a
-//! few numbers each. Where several places have a key, the newest counts.
+//! few numbers each. Where several places have a key, the newest counts, unless it [says less](Table::keeps_older).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -31,8 +31,7 @@ pub struct Index {
 
 impl Index {
     pub fn insert(&mut self, key: Key, value: Bytes) {
-        // A shred has its header in it, and so is not replaced by that.
-        let stays = |held: &Bytes| key.table == Table::Evidence && held.len() >= value.len();
+        let stays = |held: &Bytes| key.table.keeps_older(held, &value);
         let value = self.take(&key).filter(stays).unwrap_or(value);
         self.bytes += size_of_entry(&value);
         self.fresh.insert(key, value);

@@ -130,7 +130,11 @@ impl<'a> Merge<'a> {
         }
         if pages > 0 {
             let mut entries = Entries::new();
-            entries.extend(parts.into_iter().flatten().filter(is_kept));
+            for (key, value) in parts.into_iter().flatten().filter(is_kept) {
+                if !entries.get(&key).is_some_and(|held| key.table.keeps_older(held, &value)) {
+                    entries.insert(key, value);
+                }
+            }
             let run = Run::create(self.folder, &entries, &self.known)?;
             self.known.push(run.clone());
             runs.splice(untouched.len().., [run]);
