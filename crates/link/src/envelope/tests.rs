@@ -344,7 +344,7 @@ impl Pair {
 fn every_kind_of_message_is_charged_to_its_sender_before_it_is_parsed() {
     let mut pair = Pair::new(1);
     let of_kind = |kind: u8, nth: u64| [&[kind][..], &nth.to_le_bytes()].concat();
-    let flood = pair.packed(60_000, |nth| Body::Message(of_kind(1 + (nth % 39) as u8, nth).into()));
+    let flood = pair.packed(60_000, |nth| Body::Message(of_kind(1 + (nth % 29) as u8, nth).into()));
     assert_eq!(pair.too_many(&flood), 60_000 - 50_001);
     for kind in 0..halves::FRONT {
         let datagram = pair.one(Body::Message(of_kind(kind, 0).into()));
@@ -377,7 +377,7 @@ fn recordings_spend_nothing_that_their_sender_needs() {
 #[test]
 fn a_guests_flood_is_dropped_and_its_recordings_spend_nothing_that_it_needs() {
     let (mut budget, now) = (budget::GuestBudget::default(), Time::from_unix_ms(1000));
-    let mut admitted = |now, time| (0..60_000).filter(|_| budget.admit(now, 9, time)).count();
+    let mut admitted = |now, time| (0..60_000).filter(|_| budget.admit(now, 1, time)).count();
     assert_eq!(admitted(now, u32::MAX), 50_001);
     let later = now + ms(2000);
     assert_eq!([u32::MAX, u32::MAX, 7, 8].map(|it| admitted(later, it)), [50_001, 0, 50_001, 0]);

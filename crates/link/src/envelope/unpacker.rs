@@ -159,11 +159,11 @@ impl Unpacker {
     /// Charges a message to its sender, and returns whether it is to be read (W16). A flood of recordings must not keep a
     /// new process unknown, so each datagram that may be one has one probe or answer read in any case.
     fn charge(&mut self, arrival: &Arrival, bytes: &[u8]) -> bool {
-        let (&Arrival { from, time, at, .. }, len) = (arrival, bytes.len());
+        let (&Arrival { from, time, at, .. }, weight) = (arrival, Message::weight(bytes));
         if from.is_guest() {
-            return self.lines.with_guest_budget(from, |it| it.admit(at, len, time));
+            return self.lines.with_guest_budget(from, |it| it.admit(at, weight, time));
         }
-        self.lines.with(from, |line| line.budget.admit(at, len, arrival.is_new()))
+        self.lines.with(from, |line| line.budget.admit(at, weight, arrival.is_new()))
             || (!arrival.is_new()
                 && Message::may_introduce(bytes)
                 && self.spared.replace(arrival.nth) != Some(arrival.nth))

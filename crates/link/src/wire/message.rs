@@ -444,6 +444,16 @@ impl Message {
         }
     }
 
+    /// As how many short messages an encoded one is charged (W16). Each entry of a list of places costs a search, and a status
+    /// is held against every set that its sender is pushed.
+    pub(crate) fn weight(bytes: &[u8]) -> usize {
+        match bytes {
+            [STATUS, ..] => 10,
+            [SHOWN, word @ ..] if Shown::lists_places(word) => 1 + bytes.len() / 32,
+            _ => 1 + bytes.len() / 512,
+        }
+    }
+
     /// Whether an encoded message is of a type by which two processes come to know each other.
     pub(crate) fn may_introduce(bytes: &[u8]) -> bool {
         matches!(bytes.first(), Some(&(PROBE | ALIVE | CLOCK)))

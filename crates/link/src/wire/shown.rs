@@ -71,6 +71,11 @@ impl Shown {
         }
     }
 
+    /// Whether the bytes that follow a message's type are those of a list of places.
+    pub(crate) fn lists_places(mut bytes: &[u8]) -> bool {
+        matches!(bytes.try_get_u64_le(), Ok(FINGERPRINTS | ASK_HEADERS | ASK_SHREDS))
+    }
+
     pub(crate) fn write_to(&self, out: &mut Vec<u8>) {
         let mut before = Slot(0);
         let mut put_place = |out: &mut Vec<u8>, place: Slot| {
