@@ -66,7 +66,7 @@ pub fn show_headers(env: &Env, out: &mut Outputs, mut headers: Vec<SignedHeader>
 
 /// Draws the peers that are to be shown a version. Half are drawn by stake, since silent keys cost next to nothing. The others
 /// are drawn evenly, since a node without stake may have the other version.
-pub(super) fn some_peers(env: &Env, out: &mut Outputs, count: usize) -> Vec<ValidatorIndex> {
+pub fn some_peers(env: &Env, out: &mut Outputs, count: usize) -> Vec<ValidatorIndex> {
     let mut others = all_peers(env, out);
     if out.is_following() || others.len() <= count {
         return out.rng.choose_multiple(others, count);

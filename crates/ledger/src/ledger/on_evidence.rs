@@ -6,11 +6,12 @@ use std::ops::RangeInclusive;
 use kestrel_broadcast::Broadcast;
 use kestrel_broadcast::Stray;
 use kestrel_broadcast::evidence::OLD_AFTER;
-use kestrel_broadcast::evidence::spread::{SHOWN_TO, show_headers};
+use kestrel_broadcast::evidence::spread::{SHOWN_TO, show, show_headers};
 use kestrel_link::Link;
 use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::outcome::DropReason;
 use kestrel_link::time::Time;
+use kestrel_link::wire::packet::{Body, Route};
 use kestrel_shred::{
     BlockInfo, BlockRef, EquivocationProof, PublicKey, Shred, SignedHeader, Slot, Witness,
 };
@@ -482,7 +483,8 @@ impl Ledger {
             return self.versions.end_archived();
         }
         let peers = self.versions.end_comparison();
-        let Comparison { slot, leader: stored, mut run_ends, is_partial, .. } = comparison;
+        let Comparison { slot, leader: stored, mut run_ends, run_shreds, is_partial, .. } =
+            comparison;
         // Only a slot's turn may cost a call to the archive.
         if is_partial && peers > 0 && self.forks.is_final(slot) && self.versions.begin_archived() {
             self.out.query(Query::own(Lookup::Archived(slot)));
@@ -496,8 +498,15 @@ impl Ledger {
         {
             self.note_leader(link, slot);
         }
-        run_ends.retain(|header| accused.is_none_or(|key| key == header.signer));
+        let counts = |header: &SignedHeader| accused.is_none_or(|key| key == header.signer);
+        run_ends.retain(counts);
         show_headers(&link.env, &mut link.out, run_ends, peers);
+        if link.out.is_following() && peers > 0 {
+            // A follower meets no member but its upstreams. They keep a shred that they lack, and so show its version in turn.
+            for shred in run_shreds.into_iter().filter(|it| counts(it.signed_header())) {
+                show(&link.env, &mut link.out, Body::Shred(Route::Evidence, shred), peers);
+            }
+        }
         self.compare_next(broadcast);
     }
 }

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use kestrel_broadcast::Broadcast;
-use kestrel_broadcast::evidence::spread::push;
+use kestrel_broadcast::evidence::spread::{push, some_peers};
 use kestrel_broadcast::evidence::{OLD_AFTER, has_taken_place};
 use kestrel_link::Link;
 use kestrel_link::cluster::epoch::ValidatorIndex;
@@ -301,12 +301,12 @@ impl Ledger {
     }
 
     /// Sends one proof in turn to a peer, if this node has no stake. Nobody polls such a node for the
-    /// proofs that it alone has (E3).
+    /// proofs that it alone has (E3). The peer may have no stake either, since those with stake may be transports.
     pub(super) fn pass_up_proof(&mut self, link: &mut Link, broadcast: &mut Broadcast) {
         let member = link.env.me.and_then(|me| link.env.cluster.epoch_at(link.env.now).member(me));
         if member.is_none_or(|it| it.stake == 0)
             && let Some((slot, signer)) = self.equivocations.next_turn(&mut link.out)
-            && let Some(peer) = link.out.any_peer(&link.env)
+            && let Some(peer) = some_peers(&link.env, &mut link.out, 1).pop()
         {
             let ticket = broadcast.server.admit_unasked(&link.out, peer);
             self.out.look_up(ticket, Lookup::Proof(slot, signer));

@@ -1,6 +1,7 @@
 //! The calls that name a block: rooting it, starting the chain at it, fetching it and waiting for it.
 
 use kestrel_broadcast::Broadcast;
+use kestrel_broadcast::evidence::spread::SHOWN_TO;
 use kestrel_link::Link;
 use kestrel_link::time::Time;
 use kestrel_shred::{BlockRef, Lane, Slot};
@@ -194,8 +195,15 @@ impl Ledger {
         broadcast: &mut Broadcast,
         starts: &[BlockRef],
     ) {
+        // These blocks are about to be neither forks nor pruned, and only those are shown in turn.
+        let earlier = starts.iter().flat_map(|start| {
+            let held = self.forks[start.slot].in_slots(Slot(0)..=start.slot);
+            held.map(|it| it.block.slot).filter(move |&slot| slot < start.slot)
+        });
+        let earlier = Vec::from_iter(earlier);
         let connected = starts.iter().flat_map(|&start| self.forks[start.slot].start_at(start));
         connected.for_each(|block| self.out.emit(Event::Connected(block)));
         self.rooted(link, broadcast, starts);
+        earlier.into_iter().for_each(|slot| self.compare_witnessed(broadcast, slot, SHOWN_TO));
     }
 }

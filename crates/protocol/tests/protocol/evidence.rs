@@ -4,10 +4,10 @@ use kestrel_protocol::{
     BlockInfo, Body, EpochSpec, Event, FeedPolicy, Message, Route, ScheduleKind, Shown,
     StoreReader, ValidatorFile, Write,
 };
-use kestrel_shred::{CodedSet, CodingRule, EquivocationProof, Lanes, SignedHeader, Slot};
+use kestrel_shred::{CodedSet, CodingRule, EquivocationProof, Lanes, SignedHeader, Slot, Witness};
 
 use crate::consensus_slots::{launch, open_at, sign};
-use crate::followers::follower;
+use crate::followers::{follower, name_upstreams};
 use crate::net::*;
 
 const HOSTILE: usize = 0;
@@ -139,12 +139,91 @@ fn silent_keys_without_stake_hide_no_two_completed_versions() {
     let slots = Vec::from_iter((1..=20).map(|slot| {
         let versions = versions(&net, slot, [1, 1], 0);
         for node in HONEST {
-            send(&mut net, node, Route::LATER_WAVE, &versions[node % 2][0]);
+            send(&mut net, node, Route::Push, &versions[node % 2][0]);
         }
         versions
     }));
     net.run(1000);
     assert_eq!(slots.iter().filter(|it| is_proved(&mut net, it)).count(), slots.len());
+}
+
+#[test]
+fn a_witness_that_cannot_be_read_while_its_slot_is_rooted_is_compared_later() {
+    let mut net = cluster(ScheduleKind::Clock, true, 1);
+    let versions = versions(&net, 1, [1, 2], 0);
+    net.run_to_slot(1);
+    net.nodes[1].linked = false;
+    send(&mut net, 1, Route::LATER_WAVE, &versions[1][0]);
+    net.run(2000);
+    net.restart(1, net.nodes[1].disk.clone());
+    (net.nodes[1].linked, net.nodes[1].disk.are_witnesses_unreadable) = (true, true);
+    send(&mut net, 2, Route::LATER_WAVE, &versions[0][0]);
+    net.set_root(1, id_of(&versions[0]));
+    net.run(30_000);
+    assert_eq!(net.nodes[1].protocol.root(), Some(id_of(&versions[0])));
+    assert!(!is_proved(&mut net, &versions));
+    net.nodes[1].disk.are_witnesses_unreadable = false;
+    net.run(5000);
+    assert!(is_proved(&mut net, &versions));
+}
+
+// Bug 3500.
+#[test]
+fn a_version_that_a_node_has_completed_before_its_start_meets_the_rooted_one() {
+    let mut net = cluster(ScheduleKind::Clock, true, 1);
+    let versions = versions(&net, 1, [1, 1], 0);
+    net.run_to_slot(1);
+    net.nodes[3].linked = false;
+    net.with(3, |protocol, _| protocol.await_start());
+    for (node, version) in [(1, 0), (2, 0), (3, 1)] {
+        send(&mut net, node, Route::Push, &versions[version][0]);
+    }
+    net.run_to_slot(2);
+    let start = sign(&net, 1, 2, Some(id_of(&versions[0])), b"start");
+    HONEST.into_iter().for_each(|node| send(&mut net, node, Route::Push, &start[0]));
+    (1..=2).for_each(|node| net.set_root(node, id_of(&start)));
+    net.with(3, |protocol, now| protocol.start_from(now, id_of(&start))).unwrap();
+    net.run(30_000);
+    assert!(net.nodes[3].disk.holds(id_of(&versions[1])) && !is_proved(&mut net, &versions));
+    net.nodes[3].linked = true;
+    net.run(5000);
+    assert!(is_proved(&mut net, &versions));
+}
+
+// Bug 3503.
+#[test]
+fn a_version_that_only_a_follower_has_meets_one_that_its_upstream_lacks() {
+    for tiers in [1, 2] {
+        let mut net = cluster(ScheduleKind::Clock, true, 1);
+        net.nodes[1].protocol.set_feed_policy(FeedPolicy { keys: <_>::default(), anyone_up_to: 1 });
+        let last = (0..tiers).fold(1, |upstream, _| follower(&mut net, &[upstream]));
+        let versions = versions(&net, 1, [1, 1], 0);
+        net.run(60_000);
+        // Each has completed its version long ago.
+        for (node, sets) in [(2, &versions[0]), (last, &versions[1])] {
+            let end = Witness::Shred(sets[0].shred(0).into());
+            let mut disk = net.nodes[node].disk.clone();
+            disk.apply(Write::Witness(end)).and_then(|()| disk.apply(Write::Sync)).unwrap();
+            net.restart(node, disk);
+        }
+        name_upstreams(&mut net, last, &[if tiers == 1 { 1 } else { last - 1 }]);
+        net.run(30_000);
+        assert!(is_proved(&mut net, &versions), "{tiers} tiers");
+    }
+}
+
+// Bug 3505.
+#[test]
+fn a_proof_passes_between_two_nodes_without_stake_while_the_others_keep_none() {
+    let mut net = Net::new(file([1, 0, 0, 0]));
+    let versions = versions(&net, 1, [1, 1], 0);
+    net.nodes.iter_mut().for_each(|it| it.linked = false);
+    net.run_to_slot(1);
+    versions.iter().for_each(|sets| send(&mut net, 1, Route::Push, &sets[0]));
+    net.run(60_000);
+    link(&mut net, true);
+    net.run(30_000);
+    assert!(is_proved(&mut net, &versions));
 }
 
 // Bug 771.
