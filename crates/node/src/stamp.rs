@@ -9,11 +9,37 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::UNIX_EPOCH;
 
-/// One word, made of the file's inode and, where the file system keeps that, its time of birth.
+/// One word, made of the file's inode and its time of birth. If the file system keeps no such time, the file's handle
+/// tells it from the others that have had its inode.
 pub fn stamp_of(file: &File) -> io::Result<String> {
     let found = file.metadata()?;
     let birth = found.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
-    Ok(format!("{:x}-{:x}", found.ino(), birth.unwrap_or_default().as_nanos()))
+    let birth = birth.unwrap_or_default().as_nanos();
+    let handle = (birth == 0).then(|| handle_of(file)).flatten().map(|it| format!("-{it}"));
+    Ok(format!("{:x}-{birth:x}{}", found.ino(), handle.unwrap_or_default()))
+}
+
+/// A digest of the name by which an NFS server would know the file, which has its inode's generation.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code, reason = "no safe wrapper has this call")]
+fn handle_of(file: &File) -> Option<String> {
+    use std::os::fd::AsRawFd;
+
+    /// The kernel's `file_handle`, with room for the longest.
+    #[repr(C)]
+    struct Handle(u32, i32, [u8; 128]);
+    let (mut handle, mut mount) = (Handle(128, 0, [0; 128]), 0_i32);
+    let (call, fd) = (libc::SYS_name_to_handle_at, file.as_raw_fd());
+    // SAFETY: the path is a C string, and the kernel writes one `int` and no more of the handle than its first field says.
+    let status = unsafe {
+        libc::syscall(call, fd, c"".as_ptr(), &raw mut handle, &raw mut mount, libc::AT_EMPTY_PATH)
+    };
+    (status == 0).then(|| blake3::hash(&handle.2).to_hex()[..16].into())
+}
+
+#[cfg(not(target_os = "linux"))]
+fn handle_of(_: &File) -> Option<String> {
+    None
 }
 
 /// Durably replaces `path`, all or nothing, by a new file whose `text` is made from its stamp. Since every version is
@@ -31,4 +57,22 @@ pub fn replace_stamped(path: &Path, text: impl FnOnce(&str) -> String) -> io::Re
     fs::rename(&scratch, path)?;
     File::open(path.parent().filter(|it| *it != "").unwrap_or(".".as_ref()))?.sync_all()?;
     Ok(file)
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    // Bug 3566.
+    #[test]
+    fn files_that_take_turns_in_an_inode_have_different_handles() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("record");
+        let handles = Vec::from_iter((0..6).filter_map(|_| {
+            let made = handle_of(&replace_stamped(&path, |_| String::new()).unwrap());
+            assert_eq!(made, handle_of(&File::open(&path).unwrap()));
+            made
+        }));
+        assert_eq!(std::collections::BTreeSet::from_iter(&handles).len(), handles.len());
+    }
 }

@@ -1,11 +1,11 @@
 //! What a signer's record says.
 //!
-//! The first line has the highest slot signed, or `none`, and then the file's [stamp](kestrel_node::stamp_of). A line
-//! without a stamp is the operator's word, unless it is padded as earlier releases did.
+//! The first line has the highest slot signed, or `none`, and then the stamp and checksum of a [`Record`]. A line
+//! without those is the operator's word, unless it is padded as earlier releases did.
 //! In the record that a key's signers share, earlier releases went on with the latest takeover. Those lines are kept.
 //!
 //! ```text
-//! 125 98c14b-18d8e7c4a1f3b202
+//! 125 98c14b-18d8e7c4a1f3b202 5f0c2e9ab1d34477
 //! term 2 HOLDER
 //! ```
 
@@ -14,11 +14,11 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use kestrel_node::stamp_of;
+use kestrel_node::{Origin, Record};
 use kestrel_shred::{PublicKey, Slot};
 
-/// No record is this long.
-const MAX_BYTES: usize = 512;
+/// The length of a record of a release that wrote no stamps.
+const UNSTAMPED_BYTES: u64 = 21;
 
 pub(super) const REMEDY: &str = "write one line there, with the highest slot that the key may have signed, \
                       or `none` if it has never signed";
@@ -46,31 +46,36 @@ pub(super) enum Author {
 
 impl Entry {
     pub(super) fn read(file: &File, path: &Path) -> Result<(Self, Author)> {
-        let (mut bytes, path) = ([0; MAX_BYTES], path.display());
-        let len = file.read_at(&mut bytes, 0).with_context(|| path.to_string())?;
-        let text = str::from_utf8(&bytes[..len]).unwrap_or_default();
-        ensure!(text != IN_A_NODE, "{path} says that the key has been used in a node: {REMEDY}");
+        let path = path.display();
+        let mut start = [0; IN_A_NODE.len()];
+        ensure!(
+            file.read_exact_at(&mut start, 0).is_err() || start != IN_A_NODE.as_bytes(),
+            "{path} says that the key has been used in a node: {REMEDY}"
+        );
+        let Record { text, origin } = Record::read(file).with_context(|| path.to_string())?;
         // A line that was written before its file was made has been restored, with its time. But if that
         // write was the file's last change, nothing has set its time, and it is the clock that has gone back.
         let found = file.metadata()?;
         let times = found.modified().ok().zip(found.created().ok());
         let is_set = (found.mtime(), found.mtime_nsec()) != (found.ctime(), found.ctime_nsec());
         let is_older = is_set && times.is_some_and(|(written, made)| written < made);
-        Self::parse(text, &stamp_of(file)?, is_older)
-            .filter(|_| len < MAX_BYTES)
+        let is_padded = found.len() == UNSTAMPED_BYTES && !text.contains('\n');
+        let author = match origin {
+            Origin::Written => Some(Author::Signer),
+            Origin::Copied => Some(Author::Copier),
+            Origin::Unstamped if is_older => Some(Author::Copier),
+            Origin::Unstamped if is_padded => Some(Author::EarlierRelease),
+            Origin::Unstamped => Some(Author::Operator),
+            Origin::Damaged => None,
+        };
+        Self::parse(&text)
+            .zip(author)
             .with_context(|| format!("the record {path} is empty, cut short or garbled: {REMEDY}"))
     }
 
-    fn parse(text: &str, stamp: &str, is_older: bool) -> Option<(Self, Author)> {
-        let mut lines = text.strip_suffix('\n')?.lines().map(str::trim);
-        let first = lines.next()?;
-        let (slot, author) = match first.split_once(' ') {
-            None if is_older => (first, Author::Copier),
-            None if text == format!("{first:<20}\n") => (first, Author::EarlierRelease),
-            None => (first, Author::Operator),
-            Some((slot, named)) if named == stamp => (slot, Author::Signer),
-            Some((slot, _)) => (slot, Author::Copier),
-        };
+    fn parse(text: &str) -> Option<Self> {
+        let mut lines = text.lines().map(str::trim);
+        let slot = lines.next()?;
         let highest = if slot == "none" { None } else { Some(Slot(slot.parse().ok()?)) };
         let mut entry = Self { highest, ..Self::default() };
         for line in lines {
@@ -79,17 +84,14 @@ impl Entry {
                 _ => entry.term = Some(parse_term(line.strip_prefix("term ")?)?),
             }
         }
-        Some((entry, author))
+        Some(entry)
     }
 
-    fn first_line(&self, stamp: &str) -> String {
-        format!("{} {stamp}", self.highest.map_or("none".into(), |slot| slot.0.to_string()))
-    }
-
-    pub(super) fn to_text(self, stamp: &str) -> String {
+    pub(super) fn to_text(self) -> String {
         // By the second line, a signer of an earlier release that still runs gives the holder no new right.
         let term = self.term.map(|(number, holder)| format!("term {number} {holder}\nhearsay\n"));
-        format!("{}\n{}", self.first_line(stamp), term.unwrap_or_default())
+        let highest = self.highest.map_or("none".into(), |slot| slot.0.to_string());
+        format!("{highest}\n{}", term.unwrap_or_default())
     }
 }
 

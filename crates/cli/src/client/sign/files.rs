@@ -2,18 +2,18 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use kestrel_node::{replace_stamped, stamp_of, sync_name};
+use kestrel_node::{Record, sync_name};
 use kestrel_shred::Slot;
 
 use super::entry::{Author, Entry};
 
-/// A record that is written in place is padded to this length, so that a higher slot does not lengthen it.
-const LINE_BYTES: usize = 80;
+/// What a file holds that only keeps a block of the disk free for the next record.
+const RESERVE: &str = "This file makes room for the next record if the disk is full.\n";
 
 /// How long a lock is waited for. Another signer holds the shared record's for a few syncs at a time.
 const LOCK_PATIENCE: Duration = Duration::from_secs(2);
@@ -37,13 +37,9 @@ impl SharedRecord {
 
     /// The caller holds the lock.
     pub(super) fn write(&self, entry: Entry) -> Result<()> {
-        let written = match replace_stamped(&self.0, |stamp| entry.to_text(stamp)) {
-            Err(error) if is_full(&error) && self.0.exists() => {
-                File::options().write(true).open(&self.0).and_then(|file| overwrite(&file, entry))
-            }
-            replaced => replaced.map(drop),
-        };
-        written.with_context(|| name(&self.0))
+        replace(&self.0, entry).with_context(|| name(&self.0))?;
+        reserve_room(&self.0);
+        Ok(())
     }
 }
 
@@ -87,14 +83,18 @@ impl OwnRecord {
         write_line(&self.file, highest).with_context(|| name(&self.path))
     }
 
-    /// Like [`Self::write`], but makes a new file where it can, so that no backup of the old one passes for it.
+    /// Like [`Self::write`], but makes a new file, so that no backup of the old one passes for it.
     pub(super) fn replace(&mut self, highest: Option<Slot>) -> Result<()> {
-        self.write(highest)?;
-        let text = |stamp: &str| Entry { highest, ..Entry::default() }.to_text(stamp);
-        match self.path.canonicalize().and_then(|path| replace_stamped(&path, text)) {
-            Ok(locked) => self.file = locked,
-            Err(_) => self.check_in_place()?,
-        }
+        self.check_in_place()?;
+        let path = self.path.canonicalize().with_context(|| name(&self.path))?;
+        self.file = replace(&path, Entry { highest, ..Entry::default() }).with_context(|| {
+            format!(
+                "{} is the key's only record, and must be replaced for each slot, or a restored backup would pass for \
+                 it: keep it in a directory that the signer can write, and mount that directory, not the file",
+                name(&self.path)
+            )
+        })?;
+        reserve_room(&path);
         Ok(())
     }
 
@@ -110,15 +110,28 @@ impl OwnRecord {
 }
 
 fn write_line(file: &File, highest: Option<Slot>) -> io::Result<()> {
-    overwrite(file, Entry { highest, ..Entry::default() })
+    Record::overwrite(file, &Entry { highest, ..Entry::default() }.to_text())
 }
 
-/// A record lies in one sector, so this is all or nothing, and needs no free space.
-fn overwrite(file: &File, entry: Entry) -> io::Result<()> {
-    let text = entry.to_text(&stamp_of(file)?);
-    let len = LINE_BYTES.max(file.metadata()?.len() as usize);
-    file.write_all_at(format!("{:<1$}\n", text.trim_end(), len - 1).as_bytes(), 0)?;
-    file.sync_data()
+/// On a full disk the new file takes the room that has been reserved for it.
+fn replace(path: &Path, entry: Entry) -> io::Result<File> {
+    Record::replace(path, &entry.to_text()).or_else(|error| {
+        let has_room = is_full(&error) && fs::remove_file(reserve_of(path)).is_ok();
+        if has_room { Record::replace(path, &entry.to_text()) } else { Err(error) }
+    })
+}
+
+/// Call it once the record's former file has been closed, since that frees its block.
+fn reserve_room(path: &Path) {
+    let reserve = reserve_of(path);
+    if !reserve.metadata().is_ok_and(|it| it.len() > 0) {
+        // The record has been written, and the next write says so if it finds no room.
+        let _ = fs::write(reserve, RESERVE);
+    }
+}
+
+fn reserve_of(path: &Path) -> PathBuf {
+    path.with_added_extension("reserve")
 }
 
 fn is_full(error: &io::Error) -> bool {

@@ -175,8 +175,8 @@ impl Records {
             let note = name(note.path());
             format!("{note} says that the key has never signed, and cannot be changed: remove it")
         })?;
-        let own = own.map_or_else(|| OwnRecord::create(own_path, highest), Ok)?;
-        own.write(highest)?;
+        let mut own = own.map_or_else(|| OwnRecord::create(own_path, highest), Ok)?;
+        if shared.is_some() { own.write(highest) } else { own.replace(highest) }?;
         Ok(Self { own, shared, highest })
     }
 
@@ -376,6 +376,43 @@ mod tests {
         assert!(author() == Author::Signer && File::open(&own).unwrap().try_lock().is_err());
         fs::write(&own, backup).unwrap();
         assert!(author() == Author::Copier);
+    }
+
+    // Bug 3481.
+    #[test]
+    fn a_second_signer_does_not_start_on_a_record_whose_slot_has_lost_a_bit() {
+        let dir = tempfile::tempdir().unwrap();
+        let (key_file, key) = (dir.path().join("key"), kestrel_node::generate_key().public());
+        note_new_key(&key_file, key).unwrap();
+        let open =
+            |own: &str| Records::open(&key_file, key, &dir.path().join(own), ClusterId([1; 32]));
+        let mut first = open("first").unwrap();
+        first.claim(Slot(125)).unwrap();
+        let path = first.shared.unwrap().0;
+        fs::write(&path, fs::read_to_string(&path).unwrap().replacen("125", "124", 1)).unwrap();
+        assert!(open("second").err().is_some_and(|it| it.to_string().contains("garbled")));
+    }
+
+    // Bug 3484.
+    #[test]
+    fn a_signers_only_record_is_never_written_in_place() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut records = Records { shared: None, ..records_of_a_new_key(dir.path()) };
+        fs::create_dir(dir.path().join("own.new")).unwrap();
+        let refusal = records.claim(Slot(1)).unwrap_err();
+        assert!(refusal.to_string().contains("the key's only record"), "{refusal}");
+    }
+
+    #[test]
+    fn a_shared_record_that_comes_back_from_a_backup_by_hard_links_is_refused() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut records = records_of_a_new_key(dir.path());
+        let (path, backup) =
+            (records.shared.as_ref().unwrap().0.clone(), dir.path().join("backup"));
+        fs::hard_link(&path, &backup).unwrap();
+        records.claim(Slot(5)).unwrap();
+        fs::rename(&backup, &path).unwrap();
+        assert!(records.read().unwrap_err().to_string().contains("are a copy"));
     }
 
     #[test]

@@ -1,17 +1,15 @@
 //! The note by which a key has signed nothing in a cluster that has no record.
 //!
-//! Its first line is a record's, with a stamp. The others name the clusters for which it no longer holds. Each makes it a
+//! It is a [`Record`] whose first word is `none`. The other lines name the clusters for which it no longer holds. Each makes it a
 //! new file, so that no backup of it holds either.
 
-use std::fs::File;
-use std::io;
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use kestrel_node::{replace_stamped, stamp_of};
+use kestrel_node::{Origin, Record};
 use kestrel_shred::ClusterId;
 
-use super::files::{SharedRecord, if_found, name};
+use super::files::{SharedRecord, name};
 
 /// What the note says of one cluster.
 #[derive(PartialEq, Eq)]
@@ -19,7 +17,7 @@ pub(super) enum Word {
     Unused,
     /// The key may have signed there, or there is no note.
     Unknown,
-    /// The note is a copy.
+    /// The note is a copy, or is damaged.
     Copied,
 }
 
@@ -36,7 +34,7 @@ impl UnusedNote {
     }
 
     pub(super) fn create(&self) -> Result<()> {
-        self.write("")
+        self.write("none")
     }
 
     pub(super) fn word_on(&self, cluster: ClusterId) -> Result<Word> {
@@ -51,27 +49,26 @@ impl UnusedNote {
         // The signer of another cluster may be doing the same.
         let _lock = self.0.lock()?;
         match self.read(cluster)? {
-            (Word::Unused, used) => self.write(&format!("{used}{cluster}\n")),
+            (Word::Unused, text) => self.write(&format!("{text}\n{cluster}")),
             _ => Ok(()),
         }
     }
 
-    /// Also returns the lines after the first.
+    /// Also returns the note's text.
     fn read(&self, cluster: ClusterId) -> Result<(Word, String)> {
-        let read = |file: File| Ok((stamp_of(&file)?, io::read_to_string(file)?));
-        let found = if_found(File::open(self.path()).and_then(read));
-        let Some((stamp, text)) = found.with_context(|| name(self.path()))? else {
+        let found = Record::read_at(self.path()).with_context(|| name(self.path()))?;
+        let Some(Record { text, origin }) = found else {
             return Ok((Word::Unknown, String::new()));
         };
-        Ok(match text.strip_prefix(&format!("none {stamp}\n")) {
-            Some(used) if used.contains(&cluster.to_string()) => (Word::Unknown, used.into()),
-            Some(used) => (Word::Unused, used.into()),
-            None => (Word::Copied, String::new()),
-        })
+        let word = match origin {
+            Origin::Written if text.contains(&cluster.to_string()) => Word::Unknown,
+            Origin::Written => Word::Unused,
+            _ => Word::Copied,
+        };
+        Ok((word, text))
     }
 
-    fn write(&self, used: &str) -> Result<()> {
-        let written = replace_stamped(self.path(), |stamp| format!("none {stamp}\n{used}"));
-        written.map(drop).with_context(|| name(self.path()))
+    fn write(&self, text: &str) -> Result<()> {
+        Record::replace(self.path(), text).map(drop).with_context(|| name(self.path()))
     }
 }
