@@ -80,7 +80,8 @@ pub fn bookings_counters(schedule: ScheduleKind, input: &[u8]) -> Counters {
         node: start(&cluster, now),
         cluster,
         now,
-        file: Vec::new(),
+        // A keeper without a file would wait for its peers' word.
+        file: vec![KeptLine::Forgotten(Slot(0))],
         clock: (Nonce(1 << 63), now),
         asked: BTreeMap::new(),
         kept: BTreeMap::new(),

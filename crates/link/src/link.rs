@@ -232,8 +232,7 @@ impl Link {
 
     /// The features that `peer` has said that it has (W13); `None` if it has not answered a probe.
     pub fn features_of(&self, peer: ValidatorIndex) -> Option<Features> {
-        let told = || self.out.lines.introduction(peer).map(|it| Features(it.features));
-        if Some(peer) == self.env.me { Some(Features::OWN) } else { told() }
+        if Some(peer) == self.env.me { Some(Features::OWN) } else { self.out.features_of(peer) }
     }
 
     /// Which features the members of the running epoch have.

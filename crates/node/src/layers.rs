@@ -6,8 +6,8 @@ use std::ops::{Deref, DerefMut};
 use bytes::Bytes;
 use kestrel_protocol::{
     Broadcast, Delivery, KeeperResult, KeeperTask, Link, NotReady, PeerTable, Protocol,
-    PublishError, Remote, Reports, SignerFault, Standalone, Stepping, Time, Topic, ValidatorIndex,
-    VoteError, WallOffset, Width,
+    PublishError, Reference, Remote, Reports, SignerFault, Standalone, Stepping, Time, Topic,
+    ValidatorIndex, VoteError, WallOffset, Width,
 };
 use kestrel_shred::{BlockRef, PublicKey, SignRequest, Slot, VerifiedHeader};
 
@@ -140,6 +140,10 @@ impl Layers {
 
     pub(crate) fn draw_references_from(&mut self, source: fn() -> u64) {
         either!(self.draw_references_from(source))
+    }
+
+    pub(crate) fn give_back(&mut self, unused: Vec<(Slot, Reference)>) {
+        either!(self.give_back(unused))
     }
 
     pub(crate) fn poll_keeper_task(&mut self) -> Option<KeeperTask> {

@@ -155,6 +155,7 @@ fn launch(
     let keeper_file =
         KeeperFile::new(config.records_dir().map(|dir| dir.join(bookings)), mailer.clone());
     layers.draw_references_from(|| u64::from_le_bytes(files::random()));
+    layers.give_back(keeper_file.read_unused());
     let names = NameRetries::default();
     let machine = Machine {
         shards,

@@ -11,9 +11,12 @@ use kestrel_link::io::outcome::DropReason;
 use kestrel_link::io::outputs::Outputs;
 use kestrel_link::time::{Time, ms};
 use kestrel_link::wire::booking::{Booked, Reference};
+use kestrel_link::wire::keeping::Entries;
+use kestrel_link::wire::nonce::Nonce;
 use kestrel_shred::Slot;
 
 use super::plan::Plan;
+use super::release::Releases;
 use super::request::Request;
 use super::{BookingFault, SLOTS_IN_HAND};
 use crate::leader::errors::PublishError;
@@ -28,7 +31,7 @@ const MOST_SLOTS: usize = 4 * SLOTS_IN_HAND;
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum State {
     Asked(Reference),
-    Booked,
+    Booked(Reference),
     Refused,
 }
 
@@ -52,6 +55,9 @@ pub(crate) struct Booker {
     plan_at: Time,
     tick_at: Time,
     pub(crate) fault: Option<BookingFault>,
+    pub(crate) releases: Releases,
+    /// Under consensus, what has been asked for since the node's own keeper last took note; at most [`MOST_SLOTS`].
+    pub(crate) unnoted: Entries,
 }
 
 impl Booker {
@@ -69,12 +75,27 @@ impl Booker {
             plan_at: Time::NEVER,
             tick_at: Time::NEVER,
             fault: None,
+            releases: Releases::default(),
+            unnoted: Vec::new(),
         }
     }
 
     /// Gives up all bookings, which were made for another key.
     pub(crate) fn clear(&mut self) {
         (self.slots, self.requests, self.waiting, self.fault) = Default::default();
+        self.unnoted.clear();
+    }
+
+    /// The bookings of this process and of earlier ones that no signature has been asked for under (B12). `lowest` is
+    /// the first slot that this process may still sign.
+    pub(crate) fn unused(&self, lowest: Option<Slot>) -> Entries {
+        let own = self.slots.iter().filter_map(|(&slot, &state)| match state {
+            State::Asked(it) | State::Booked(it) => (slot >= lowest?).then_some((slot, it)),
+            State::Refused => None,
+        });
+        // A keeper that was down may still hold an earlier one.
+        let earlier = self.releases.entries.iter().copied().filter(|it| Some(it.0) >= lowest);
+        own.chain(earlier).take(SLOTS_IN_HAND).collect()
     }
 
     /// Call it whenever the epochs, the clock, the key, the term or the floor have changed.
@@ -140,7 +161,7 @@ impl Booker {
     pub(crate) fn admits(&mut self, env: &Env, place: Slot) -> bool {
         let slot = env.lanes().slot_of(place);
         let is_admitted = !env.cluster.books(slot, &env.public_key)
-            || self.slots.get(&slot) == Some(&State::Booked);
+            || matches!(self.slots.get(&slot), Some(State::Booked(_)));
         if !is_admitted {
             self.waiting.insert(place, env.now);
             self.tick_at = env.now;
@@ -153,18 +174,18 @@ impl Booker {
         env: &Env,
         out: &mut Outputs,
         from: ValidatorIndex,
-        answer: Booked,
+        (nonce, answer): (Nonce, Booked),
     ) -> Result<(), DropReason> {
         let request = self.requests.iter_mut().find(|it| it.reference() == answer.reference);
         let request = request.ok_or(DropReason::Unsolicited)?;
-        request.count(env, from, answer);
+        request.count(env, from, (nonce, answer));
         for (slot, tally) in request.tallies().filter(|(_, it)| it.is_booked() || it.is_refused()) {
             let asked =
                 self.slots.get_mut(&slot).filter(|it| **it == State::Asked(answer.reference));
             let Some(state) = asked else { continue };
             (*state, self.tick_at) = (State::Refused, env.now);
             if tally.is_booked() {
-                (*state, self.fault) = (State::Booked, None);
+                (*state, self.fault) = (State::Booked(answer.reference), None);
                 out.count(Counter::SlotsBooked);
             }
         }
@@ -196,7 +217,7 @@ impl Booker {
             let (slot, ends_at) =
                 (lanes.slot_of(place), env.schedule().end(place).max(since + PATIENCE));
             let verdict = match self.slots.get(&slot) {
-                Some(State::Booked) => Ok(()),
+                Some(State::Booked(_)) => Ok(()),
                 Some(State::Refused) => Err(BookingFault::Refused),
                 Some(State::Asked(_)) if env.now < ends_at => {
                     self.waiting.insert(place, since);
@@ -219,7 +240,8 @@ impl Booker {
                 request.has_epoch(env) && request.tallies().any(|(slot, _)| is_open(slot));
             if is_needed {
                 let is_awaited = self.waiting.keys().any(|&it| is_open(env.lanes().slot_of(it)));
-                self.tick_at = self.tick_at.min(request.ask(env, out, is_open, is_awaited));
+                let go_on = request.ask(env, out, &mut self.releases, is_open, is_awaited);
+                self.tick_at = self.tick_at.min(go_on);
             }
             is_needed
         });
@@ -251,6 +273,10 @@ impl Booker {
                 self.slots.pop_first();
             }
             self.slots.extend(slots.iter().map(|&slot| (slot, State::Asked(reference))));
+            if env.schedule().is_opened_by_client() {
+                self.unnoted.extend(slots.iter().map(|&slot| (slot, reference)));
+                self.unnoted.drain(..self.unnoted.len().saturating_sub(MOST_SLOTS));
+            }
             self.requests.push(Request::new(env, reference, slots.to_vec()));
         }
         self.tick_at = env.now;
@@ -268,6 +294,6 @@ impl Booker {
 
     /// How many slots after the running one are booked.
     pub(crate) fn booked_ahead(&self, env: &Env) -> usize {
-        self.ahead(env).filter(|&&state| state == State::Booked).count()
+        self.ahead(env).filter(|state| matches!(state, State::Booked(_))).count()
     }
 }

@@ -35,6 +35,28 @@ pub struct PageName {
     pub is_of_first_epoch: bool,
 }
 
+/// Why a keeper may have forgotten a booking, from the slightest reason to the gravest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Doubt {
+    /// It has found no file, and its peers have yet to say whether it has had one.
+    New,
+    /// Its file is lost or out of date, or may be.
+    Lost,
+    /// Its file was damaged.
+    Damaged,
+}
+
+/// What a keeper's file says of itself.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Heading {
+    /// The id by which the peers know the file. A file that takes its place has a higher one.
+    pub id: u64,
+    /// The term in which it was written.
+    pub term: u64,
+    /// Why it may lack a booking.
+    pub doubt: Option<Doubt>,
+}
+
 /// One fact in a keeper's file. In their order, they give all that it must remember.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum KeptLine {
@@ -44,6 +66,14 @@ pub enum KeptLine {
     Barred(PageName, Slot),
     /// All slots before this one are barred.
     Forgotten(Slot),
+    /// The slot is no longer booked for this reference.
+    Released(PageName, Slot, Reference),
+    /// The lowest and the highest id that this member has given for its own file.
+    Met(PublicKey, [u64; 2]),
+    /// What the file says of itself.
+    Heading(Heading),
+    /// What the driver has found wrong with the file. It is never written.
+    Found(Doubt),
 }
 
 /// What a driver is to do with a keeper's file. A write must be durable before it is reported as done.
@@ -111,6 +141,21 @@ impl File {
 
     pub(super) fn is_read(&self) -> bool {
         self.is_read
+    }
+
+    /// Whether it has been read, or that has failed.
+    pub(super) fn has_been_tried(&self) -> bool {
+        self.ended > 0
+    }
+
+    /// Whether this process has written it.
+    pub(super) fn is_saved(&self) -> bool {
+        self.saved > 0
+    }
+
+    /// Has a file that has been read replaced.
+    pub(super) fn rewrite(&mut self) {
+        self.owed = Owed::Everything;
     }
 
     pub(super) fn add(&mut self, line: KeptLine) {

@@ -1,4 +1,4 @@
-//! Booking the slots of other validators, each for one reference only (B3 to B5).
+//! Booking the slots of other validators, each for one reference only (B3 to B5), and telling other keepers of them (B10).
 //!
 //! A member reaches nothing but its own pages, each of which has a fixed size and a budget.
 
@@ -12,15 +12,20 @@ use kestrel_link::io::env::Env;
 use kestrel_link::io::outcome::DropReason;
 use kestrel_link::io::outputs::Outputs;
 use kestrel_link::rate_limiter::RateLimiter;
-use kestrel_link::time::{Time, WallOffset, ms};
-use kestrel_link::wire::booking::{Book, Booked, Reference};
+use kestrel_link::time::{CLOCK_TOLERANCE, Time, WallOffset, ms};
+use kestrel_link::wire::booking::{Book, Booked};
+use kestrel_link::wire::keeping::{Entries, Holdings, Keeping, Roll, Share};
 use kestrel_link::wire::message::Message;
 use kestrel_link::wire::nonce::Nonce;
-use kestrel_shred::Slot;
+use kestrel_shred::{PublicKey, Slot};
 
-use super::file::{File, KeeperResult, KeeperTask, KeptLine, PageName};
-use super::{HORIZON, KEPT_SLOTS};
-use crate::leader::led_slots::LedSlots;
+use super::HORIZON;
+use super::file::{Doubt, File, KeeperResult, KeeperTask, KeptLine, PageName};
+use super::page::Page;
+use super::roll::roll;
+use super::rounds::BATCH_GAP;
+use super::standing::Standing;
+use crate::policy::SEND_BY;
 
 /// For this long after a request, those of the key's earlier terms are ignored.
 const PRECEDENCE: Duration = ms(2000);
@@ -29,63 +34,34 @@ const PRECEDENCE: Duration = ms(2000);
 const COST: Duration = ms(1);
 const BURST: Duration = ms(1000);
 
-/// What is booked under one [`PageName`].
+/// So many members that no kept epoch lists are remembered, since a node may be given its epochs again.
+const UNLISTED_PEERS: usize = 4096;
+
+/// Another member, as a keeper.
 #[derive(Default)]
-struct Page {
-    /// Under consensus, no slot before this one is booked again.
-    bar: Slot,
-    /// On the clock, none of these is. A bar would also take the slots that a fast clock has skipped.
-    dropped: LedSlots,
-    /// At most [`KEPT_SLOTS`].
-    references: BTreeMap<Slot, Reference>,
-    /// The term of the latest request that was answered, and when its precedence ends.
-    term: (u64, Time),
+struct Peer {
+    /// The lowest and the highest id that it has given for its file, or 0.
+    files: [u64; 2],
     spent: RateLimiter,
 }
 
-impl Page {
-    /// Books a slot that is neither booked nor barred, and returns whether it was one. `horizon` is the first slot that is
-    /// too far off, if slots follow the clock.
-    fn book(&mut self, slot: Slot, reference: Reference, horizon: Option<Slot>) -> bool {
-        if slot < self.bar || self.dropped.contains(slot) || self.references.contains_key(&slot) {
-            return false;
-        }
-        self.references.insert(slot, reference);
-        if self.references.len() > KEPT_SLOTS {
-            // Only a clock that has been set back leaves slots beyond the horizon, and nobody waits for those.
-            let far = horizon.and_then(|it| self.references.range(it..).next());
-            let (&dropped, _) = far.or(self.references.first_key_value()).expect("there are many");
-            self.references.remove(&dropped);
-            match horizon {
-                Some(_) => self.dropped.insert(dropped, None),
-                None => self.bar = dropped.next(),
-            }
-        }
-        true
-    }
-
-    /// The slot after the last that was booked.
-    fn end(&self) -> Slot {
-        let dropped = self.dropped.ranges().last().map(|it| it.end());
-        self.references.keys().next_back().max(dropped).map_or(self.bar, |slot| slot.next())
-    }
-}
-
 pub(crate) struct Keeper {
-    /// There are at most two for each key that a kept epoch lists.
+    /// There are at most two for each key that a kept epoch lists. This node's own have what it has asked for.
     pages: BTreeMap<PageName, Page>,
     /// The pages that have been dropped had no later slots.
     forgotten: Slot,
+    peers: BTreeMap<PublicKey, Peer>,
     /// When this process began to keep under its present key, and the wall clock's offset then.
     began: (Time, WallOffset),
+    standing: Standing,
     file: File,
 }
 
 impl Keeper {
     pub(crate) fn new(env: &Env) -> Self {
+        let (pages, forgotten, peers, standing, file) = Default::default();
         let began = (env.now, env.cluster.clock().wall);
-        let mut new =
-            Self { pages: BTreeMap::new(), forgotten: Slot(0), began, file: File::default() };
+        let mut new = Self { pages, forgotten, peers, began, standing, file };
         new.follow_epochs(env);
         new
     }
@@ -93,15 +69,33 @@ impl Keeper {
     /// The node has taken another key, under which another host may have booked slots.
     pub(crate) fn begin_anew(&mut self, env: &Env) {
         self.began = (env.now, env.cluster.clock().wall);
+        (self.standing.roll_call, self.standing.peers_time) = Default::default();
         self.follow_epochs(env);
     }
 
     /// Opens the file once it may be needed, so that a cluster without bookings has none.
     pub(crate) fn follow_epochs(&mut self, env: &Env) {
-        let Some(me) = env.me.filter(|_| env.schedule().is_opened_by_client()) else { return };
-        let mut own = env.cluster.epochs().iter().filter(|epoch| epoch.rank(me).is_some());
-        if own.any(|epoch| epoch.members().iter().any(|it| it.books_slots && it.index != me)) {
-            self.file.open();
+        if bookers(env).next().is_some() {
+            self.standing.follow_epochs(env.now);
+            if env.schedule().is_opened_by_client() {
+                self.file.open();
+            }
+        }
+    }
+
+    /// Whether a kept epoch has it keep another member's slots.
+    pub(crate) fn has_duty(env: &Env) -> bool {
+        bookers(env).any(|it| Some(it) != env.me)
+    }
+
+    /// Why it books nothing for some member, although its file can be written.
+    pub(crate) fn doubt(&self, env: &Env) -> Option<Doubt> {
+        self.standing.doubt(env)
+    }
+
+    fn follow_term(&mut self, env: &Env) {
+        if self.file.is_read() {
+            self.standing.follow_term(env);
         }
     }
 
@@ -113,14 +107,17 @@ impl Keeper {
         (nonce, book): (Nonce, &Book),
     ) -> Result<(), DropReason> {
         check(env, from, book)?;
+        self.follow_term(env);
         let needs_file = env.schedule().is_opened_by_client();
-        if needs_file && !self.file.is_read() {
+        let (key, epoch) =
+            (*env.cluster.key(from), env.cluster.epoch_of_slot(book.slots[0]).spec());
+        let share = Share { leader: key, epoch: epoch.first_slot };
+        if needs_file && !self.is_sure_of(share) {
+            self.standing.recovery.iter_mut().for_each(|it| it.hurry(env.now, share));
             return Err(DropReason::Early);
         }
-        let (key, bookable) = (*env.cluster.key(from), self.bookable(env));
-        let is_of_first_epoch =
-            env.cluster.epoch_of_slot(book.slots[0]).spec().first_slot == Slot(0);
-        let name = PageName { key, is_of_first_epoch };
+        let (name, (bookable, timely_from)) =
+            (name_of(share), (self.bookable(env), timely_from(env)));
         let page = self.pages.entry(name).or_default();
         if book.term < page.term.0 && env.now < page.term.1 {
             return Err(DropReason::Unsolicited);
@@ -130,9 +127,12 @@ impl Keeper {
         page.term = (book.term, env.now + PRECEDENCE);
         let (reference, horizon) = (book.reference, (!needs_file).then_some(bookable.end));
         let mut answer = Booked { reference, booked: 0, refused: 0 };
-        for (bit, &slot) in book.slots.iter().enumerate() {
+        // The leader may have been given an extension of the epoch sooner.
+        for (bit, &slot) in book.slots.iter().enumerate().filter(|it| *it.1 <= epoch.last_slot) {
             if page.references.get(&slot) == Some(&reference) {
                 answer.booked |= 1 << bit;
+            } else if (bookable.start..timely_from).contains(&slot) && !page.holds(slot) {
+                continue;
             } else if bookable.contains(&slot) && page.book(slot, reference, horizon) {
                 answer.booked |= 1 << bit;
                 page.spent.charge(env.now, COST);
@@ -156,11 +156,138 @@ impl Keeper {
         if env.schedule().is_opened_by_client() {
             return self.forgotten..Slot(u64::MAX);
         }
-        let ((began, then), clock) = (self.began, env.cluster.clock());
+        let ((began, own), clock) = (self.began, env.cluster.clock());
+        let (has_heard, told) = self.standing.peers_time;
+        // Its own clock may have been set back before it started.
+        let is_later = |it: &WallOffset| it.0 > own.0 && it.distance(own) > CLOCK_TOLERANCE;
+        let then = told.filter(is_later).unwrap_or(own);
         // A step back leaves the bar where it was, unless that would idle a node that has merely booted on a fast clock.
+        // The slots that such a step frees are over for the keepers whose clocks are right.
         let [least, most] = [1, 3].map(|times| clock.next_after(began + times * HORIZON));
-        let first = clock.with_wall_offset(then).next_after(began + HORIZON).clamp(least, most);
-        first.max(self.forgotten)..clock.next_after(env.now + HORIZON)
+        let first =
+            clock.with_wall_offset(then).next_after(began + HORIZON).clamp(least, most.next());
+        first.max(self.forgotten)..if has_heard {
+            clock.next_after(env.now + HORIZON)
+        } else {
+            least
+        }
+    }
+
+    fn is_sure_of(&self, share: Share) -> bool {
+        self.file.is_read() && self.standing.is_sure_of(share)
+    }
+
+    /// Writes down what this node has `asked` for, once the file has been read, in case its keepers forget.
+    pub(crate) fn note_own(&mut self, env: &Env, released: &Entries, asked: &mut Entries) {
+        if !self.file.is_read() || asked.is_empty() {
+            return;
+        }
+        self.release(env.public_key, released);
+        for (slot, reference) in asked.drain(..) {
+            let epoch = env.cluster.epoch_of_slot(slot).spec().first_slot;
+            let name = name_of(Share { leader: env.public_key, epoch });
+            if self.pages.entry(name).or_default().book(slot, reference, None) {
+                self.file.add(KeptLine::Booked(name, slot, reference));
+            }
+        }
+    }
+
+    /// Takes a message that is no answer to this node's booker. `lowest` is the first slot that this process may sign.
+    pub(crate) fn handle_keeping(
+        &mut self,
+        (env, out): (&Env, &mut Outputs),
+        from: ValidatorIndex,
+        (challenge, message): (u64, Keeping),
+        lowest: Option<Slot>,
+    ) -> Result<(), DropReason> {
+        let key = *env.cluster.key(from);
+        if !self.peers.entry(key).or_default().spent.admit(env.now, COST, BURST) {
+            return Err(DropReason::OverBudget);
+        } else if env.schedule().is_opened_by_client() && !self.file.has_been_tried() {
+            // This node may lack the epoch that has bookings, and still have a file.
+            self.file.open();
+            return Err(DropReason::Early);
+        }
+        self.follow_term(env);
+        match message {
+            Keeping::Roll(roll) => self.answer_roll(env, out, from, (challenge, roll)),
+            Keeping::Recall(share) => {
+                let answer = Keeping::Recalled(share, self.holdings(env, share, lowest));
+                out.send_message(env, from, &Message::Keeping(challenge, answer));
+            }
+            Keeping::Recalled(share, told) => {
+                let recovery = self.standing.recovery.as_mut();
+                let is_asked =
+                    recovery.is_some_and(|it| it.hear(env, key, challenge, (share, told)));
+                is_asked.then_some(()).ok_or(DropReason::Unsolicited)?;
+            }
+            Keeping::Release(entries) if self.file.is_read() => {
+                self.release(key, &entries);
+                out.answer_at_any_address(
+                    env,
+                    from,
+                    &Message::Keeping(challenge, Keeping::Released),
+                );
+            }
+            Keeping::Release(_) | Keeping::Released => return Err(DropReason::Unsolicited),
+        }
+        Ok(())
+    }
+
+    /// The answer carries this node's own question, since an address that has long been silent is sent nothing else.
+    fn answer_roll(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        from: ValidatorIndex,
+        (echo, heard): (u64, Roll),
+    ) {
+        let key = *env.cluster.key(from);
+        if self.standing.roll_call.as_mut().is_some_and(|it| it.hear(env, key, heard)) {
+            self.standing.review_by(env.now + BATCH_GAP);
+        }
+        if heard.file != 0 && self.meet(key, [heard.file; 2]) && self.file.is_read() {
+            self.file.add(KeptLine::Met(key, self.peers[&key].files));
+        }
+        if echo != 0 {
+            let call = self.standing.roll_call.as_ref();
+            let (challenge, file) =
+                call.map_or((0, 0), |it| (it.challenge_for(&key), self.standing.heading.id));
+            let answer = Roll { echo, known: self.peers[&key].files, ..roll(env, file) };
+            // An answer is asked for only once, or two nodes that miss each other's challenges would never stop.
+            let challenge = if heard.echo == 0 { challenge } else { 0 };
+            out.answer_at_any_address(
+                env,
+                from,
+                &Message::Keeping(challenge, Keeping::Roll(answer)),
+            );
+        }
+    }
+
+    /// Notes ids of a peer's file, and returns whether that was news.
+    fn meet(&mut self, key: PublicKey, [lowest, highest]: [u64; 2]) -> bool {
+        let files = &mut self.peers.entry(key).or_default().files;
+        let lowest = if files[0] == 0 { lowest } else { lowest.min(files[0]) };
+        let known = [lowest, highest.max(files[1])];
+        std::mem::replace(files, known) != known
+    }
+
+    /// A leader adds what its floor and its log say, and so is sure only once it has a floor.
+    fn holdings(&self, env: &Env, share: Share, lowest: Option<Slot>) -> Holdings {
+        let lowest = if share.leader == env.public_key { lowest } else { Some(Slot(0)) };
+        let least = lowest.unwrap_or_default().max(self.forgotten);
+        let page = self.pages.get(&name_of(share));
+        let (bar, entries) = page.map_or((least, Vec::new()), |it| it.tell(least));
+        Holdings { is_sound: lowest.is_some() && self.is_sure_of(share), bar, entries }
+    }
+
+    fn release(&mut self, key: PublicKey, entries: &Entries) {
+        for name in [true, false].map(|is_of_first_epoch| PageName { key, is_of_first_epoch }) {
+            let Some(page) = self.pages.get_mut(&name) else { continue };
+            for &(slot, reference) in entries.iter().filter(|it| page.release(it.0, it.1)) {
+                self.file.add(KeptLine::Released(name, slot, reference));
+            }
+        }
     }
 
     /// Drops the pages whose epochs have been forgotten. Those may be given again, so their slots stay barred.
@@ -168,24 +295,39 @@ impl Keeper {
         let is_old = |_: &_, page: &mut Page| page.end() < env.cluster.kept_from();
         let ends = self.pages.extract_if(.., is_old).map(|(_, page)| page.end());
         self.forgotten = ends.fold(self.forgotten, Slot::max);
+        if self.peers.len() > env.cluster.keys().len() + UNLISTED_PEERS {
+            self.peers.retain(|key, _| env.cluster.index_of(key).is_some());
+        }
     }
 
     pub(crate) fn wake_at(&self) -> Time {
-        self.file.wake_at()
+        self.file.wake_at().min(self.standing.wake_at())
     }
 
-    /// Begins the file's next task.
-    pub(crate) fn tick(&mut self, now: Time) {
-        self.file.begin_task(now, || {
-            let pages = self.pages.iter().flat_map(|(&name, page)| {
-                let booked = page
-                    .references
-                    .iter()
-                    .map(move |(&slot, &it)| KeptLine::Booked(name, slot, it));
-                [KeptLine::Barred(name, page.bar)].into_iter().chain(booked)
+    /// Asks the peers, and begins the file's next task.
+    pub(crate) fn tick(&mut self, env: &Env, out: &mut Outputs) {
+        if !env.schedule().is_opened_by_client() {
+            return self.standing.take_time(env, out, self.began.0);
+        }
+        self.follow_term(env);
+        if self.standing.wake_at() <= env.now {
+            let lessons = self.standing.tick(env, out, self.file.is_saved());
+            self.forgotten = self.forgotten.max(lessons.bar);
+            for (share, told) in lessons.shares {
+                let page = self.pages.entry(name_of(share)).or_default();
+                told.iter().for_each(|it| page.learn(it));
+            }
+        }
+        if std::mem::take(&mut self.standing.has_changed) {
+            self.file.rewrite();
+        }
+        if self.file.wake_at() <= env.now {
+            let first =
+                [KeptLine::Forgotten(self.forgotten), KeptLine::Heading(self.standing.heading)];
+            self.file.begin_task(env.now, || {
+                first.into_iter().chain(lines(&self.pages, &self.peers)).collect()
             });
-            [KeptLine::Forgotten(self.forgotten)].into_iter().chain(pages).collect()
-        });
+        }
     }
 
     pub(crate) fn poll_task(&mut self) -> Option<KeeperTask> {
@@ -193,8 +335,17 @@ impl Keeper {
     }
 
     pub(crate) fn end_task(&mut self, env: &Env, out: &mut Outputs, result: KeeperResult) {
-        result.iter().flatten().for_each(|&line| self.recall(line));
-        out.count_many(Counter::KeeperFileFailures, result.is_err().into());
+        let was_saved = self.file.is_saved();
+        if let Some(lines) = result.as_ref().ok().filter(|_| !self.file.is_read()) {
+            self.recall(env, lines);
+        }
+        out.count_many(
+            Counter::KeeperFileFailures,
+            (result.is_err() && Self::has_duty(env)).into(),
+        );
+        if !was_saved {
+            self.standing.review_by(env.now);
+        }
         for (key, nonce, answer) in self.file.end_task(env.now, result.is_ok()) {
             if let Some(to) = env.cluster.index_of(&key) {
                 out.answer_at_any_address(env, to, &Message::Booked(nonce, answer));
@@ -202,22 +353,62 @@ impl Keeper {
         }
     }
 
-    fn recall(&mut self, line: KeptLine) {
-        match line {
-            KeptLine::Booked(name, slot, reference) => {
-                self.pages.entry(name).or_default().book(slot, reference, None);
+    fn recall(&mut self, env: &Env, lines: &[KeptLine]) {
+        let (mut heading, mut found) = (None, lines.is_empty().then_some(Doubt::New));
+        for &line in lines {
+            match line {
+                KeptLine::Booked(name, slot, reference) => {
+                    self.pages.entry(name).or_default().book(slot, reference, None);
+                }
+                KeptLine::Released(name, slot, reference) => {
+                    self.pages.entry(name).or_default().release(slot, reference);
+                }
+                KeptLine::Barred(name, bar) => self.pages.entry(name).or_default().bar = bar,
+                KeptLine::Forgotten(slot) => self.forgotten = slot,
+                KeptLine::Met(key, files) => _ = self.meet(key, files),
+                KeptLine::Heading(it) => heading = Some(it),
+                KeptLine::Found(doubt) => found = Some(doubt),
             }
-            KeptLine::Barred(name, bar) => self.pages.entry(name).or_default().bar = bar,
-            KeptLine::Forgotten(slot) => self.forgotten = slot,
         }
+        self.standing.begin(env, heading, found);
     }
 }
 
-/// Fails unless the slots lie in one epoch that is held, in which their sender books and this node keeps.
+fn lines(
+    pages: &BTreeMap<PageName, Page>,
+    peers: &BTreeMap<PublicKey, Peer>,
+) -> impl Iterator<Item = KeptLine> {
+    let pages = pages.iter().flat_map(|(&name, page)| {
+        let booked =
+            page.references.iter().map(move |(&slot, &it)| KeptLine::Booked(name, slot, it));
+        [KeptLine::Barred(name, page.bar)].into_iter().chain(booked)
+    });
+    let met = peers.iter().filter(|(_, peer)| peer.files[0] != 0);
+    met.map(|(&key, peer)| KeptLine::Met(key, peer.files)).chain(pages)
+}
+
+fn name_of(share: Share) -> PageName {
+    PageName { key: share.leader, is_of_first_epoch: share.epoch == Slot(0) }
+}
+
+/// The members that book, in the kept epochs that list this node.
+fn bookers(env: &Env) -> impl Iterator<Item = ValidatorIndex> {
+    let own =
+        env.cluster.epochs().iter().filter(|it| env.me.is_some_and(|me| it.rank(me).is_some()));
+    own.flat_map(|epoch| epoch.members()).filter(|it| it.books_slots).map(|it| it.index)
+}
+
+/// On the clock, only a leader whose clock has been set back still asks for an earlier slot than this (B4).
+fn timely_from(env: &Env) -> Slot {
+    let running = || env.cluster.clock().slot_at(env.now - SEND_BY - CLOCK_TOLERANCE);
+    (!env.schedule().is_opened_by_client()).then(running).flatten().unwrap_or_default()
+}
+
+/// Fails unless the first slot lies in an epoch that is held, in which their sender books and this node keeps.
 fn check(env: &Env, from: ValidatorIndex, book: &Book) -> Result<(), DropReason> {
     let (cluster, first) = (&env.cluster, *book.slots.first().ok_or(DropReason::Malformed)?);
     let epoch = cluster.epoch_of_slot(first);
-    if !cluster.governs_slot(first) || book.slots.last() > Some(&epoch.spec().last_slot) {
+    if !cluster.governs_slot(first) {
         return Err(DropReason::NoEpoch);
     }
     let member = epoch.member(from).filter(|it| it.books_slots && it.stake > 0);

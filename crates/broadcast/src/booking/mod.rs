@@ -2,23 +2,37 @@
 //!
 //! The *keepers* of a slot are the other members of its epoch. A process signs only once two thirds of their stake have
 //! booked the slot for a random *reference* of its own (B1, B2). Two such quorums share a sound keeper, which books a slot for
-//! one reference only (B3), and never forgets that (B4, B5). No file, clock or timeout of the leader's plays a part.
+//! one reference only (B3), and never forgets that (B4, B5), or learns it again before it books (B10).
 //!
 //! | module | its part |
 //! | --- | --- |
 //! | [`booker`] | has this node's slots booked, and holds its blocks back until they are |
 //! | [`plan`] | chooses the slots to book ahead |
 //! | [`request`] | asks the keepers, and counts their answers |
+//! | [`release`] | gives back what an earlier process has left unused |
+//! | [`keepers`] | says who keeps a leader's slots |
 //! | [`keeper`] | books the other validators' slots |
+//! | [`page`] | holds those of one |
 //! | [`file`](mod@file) | makes that durable, if slots follow consensus |
+//! | [`standing`] | says whether the keeper can have forgotten any |
+//! | [`roll`] | asks the members whether they know its file, and what time it is |
+//! | [`recovery`] | learns from them what it has forgotten |
+//! | [`rounds`] | paces the questions of both |
 //!
 //! Bookings count true slots, since a key has at most one lane in each. `tests/models/booking` checks the rules.
 
 pub(crate) mod booker;
 pub mod file;
 pub(crate) mod keeper;
+mod keepers;
+mod page;
 mod plan;
+mod recovery;
+mod release;
 mod request;
+mod roll;
+mod rounds;
+mod standing;
 
 use std::time::Duration;
 
@@ -30,6 +44,9 @@ const NOTICE: Duration = ms(1000);
 /// On the clock, a keeper books only slots that start within this long (B4). The rest allows for a leader's fast clock.
 pub const HORIZON: Duration = ms(3000);
 const _: () = assert!(2 * NOTICE.as_millis() < HORIZON.as_millis());
+
+/// Under consensus, a keeper's answer counts only if the slot is booked within this long of the question (B11).
+const LAPSE: Duration = ms(3000);
 
 /// The most slots that a keeper holds on one page of a key (B3).
 pub const KEPT_SLOTS: usize = 128;

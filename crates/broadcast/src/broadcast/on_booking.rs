@@ -1,11 +1,15 @@
 //! The way of a booking: this node's own, from its request to its block's permit, and those that it keeps for others.
 
 use kestrel_link::Link;
+use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::counters::Counter;
+use kestrel_link::io::outcome::DropReason;
+use kestrel_link::wire::keeping::{Entries, Keeping};
 use kestrel_shred::Slot;
 
 use crate::booking::BookingStatus;
-use crate::booking::file::{KeeperResult, KeeperTask};
+use crate::booking::file::{Doubt, KeeperResult, KeeperTask};
+use crate::booking::keeper::Keeper;
 use crate::broadcast::Broadcast;
 use crate::leader::errors::PublishError;
 
@@ -38,6 +42,49 @@ impl Broadcast {
     /// Takes the result of that task.
     pub fn end_keeper_task(&mut self, link: &mut Link, result: KeeperResult) {
         self.keeper.end_task(&link.env, &mut link.out, result);
+        self.note_own_bookings(link);
+    }
+
+    /// Whether this node keeps the slots of another member.
+    pub fn keeps_slots(&self, link: &Link) -> bool {
+        Keeper::has_duty(&link.env)
+    }
+
+    /// Why it books nothing for some member, although its file can be written. Each change is followed by a task.
+    pub fn keeper_doubt(&self, link: &Link) -> Option<Doubt> {
+        self.keeper.doubt(&link.env)
+    }
+
+    /// The bookings that the next process may [give back](Self::give_back), provided that this one is never used
+    /// again (B12). On the clock there are none, since their slots pass anyway.
+    pub fn unused_bookings(&self, link: &Link) -> Entries {
+        match link.env.schedule().is_opened_by_client() {
+            true => self.booker.unused(self.lowest_to_book(link)),
+            false => Vec::new(),
+        }
+    }
+
+    /// Takes the [unused bookings](Self::unused_bookings) of an earlier process. Call it before a floor is given.
+    pub fn give_back(&mut self, unused: Entries) {
+        self.booker.releases.entries = unused;
+    }
+
+    pub(super) fn handle_keeping(
+        &mut self,
+        link: &mut Link,
+        from: ValidatorIndex,
+        message: (u64, Keeping),
+    ) -> Result<(), DropReason> {
+        if let (challenge, Keeping::Released) = message {
+            let is_awaited = self.booker.releases.confirm(*link.env.cluster.key(from), challenge);
+            return is_awaited.then_some(()).ok_or(DropReason::Unsolicited);
+        }
+        let lowest = self.lowest_to_book(link);
+        self.keeper.handle_keeping((&link.env, &mut link.out), from, message, lowest)
+    }
+
+    fn note_own_bookings(&mut self, link: &Link) {
+        self.keeper.note_own(&link.env, &self.booker.releases.entries, &mut self.booker.unnoted);
     }
 
     /// How this node's bookings stand.
@@ -72,5 +119,6 @@ impl Broadcast {
             }
         }
         self.pass_on_notices(env);
+        self.note_own_bookings(link);
     }
 }

@@ -74,7 +74,10 @@ impl Broadcast {
                 (book.term >= link.term_of(from)).then_some(()).ok_or(DropReason::Unsolicited)?;
                 self.keeper.handle(&link.env, &mut link.out, from, (nonce, &book))?
             }
-            Message::Booked(_, answer) => self.booker.handle(env, out, from, answer)?,
+            Message::Booked(nonce, answer) => {
+                self.booker.handle(env, out, from, (nonce, answer))?
+            }
+            Message::Keeping(challenge, it) => self.handle_keeping(link, from, (challenge, it))?,
             Message::Forgotten(nonce) => self.fetcher.got_forgotten(env.now, from, nonce)?,
             Message::Nothing(nonce) => self.fetcher.got_nothing(env, from, nonce)?,
             Message::Headers(nonce, headers) => {

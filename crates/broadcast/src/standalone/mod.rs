@@ -254,6 +254,11 @@ impl Standalone {
         self.broadcast.draw_references_from(source);
     }
 
+    /// See [`Broadcast::give_back`].
+    pub fn give_back(&mut self, unused: kestrel_link::wire::keeping::Entries) {
+        self.broadcast.give_back(unused);
+    }
+
     /// See [`Broadcast::poll_keeper_task`].
     pub fn poll_keeper_task(&mut self) -> Option<KeeperTask> {
         self.broadcast.poll_keeper_task()

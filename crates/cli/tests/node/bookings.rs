@@ -48,6 +48,60 @@ async fn a_wiped_validator_with_a_false_floor_signs_no_slot_again_although_all_i
     }
 }
 
+// Bug 3480.
+#[tokio::test]
+async fn a_keeper_whose_file_is_damaged_says_so_and_learns_its_bookings_again() {
+    let options = "--nodes 2 --book-slots --consensus-slots --no-ledger";
+    let (mut net, clients) = Devnet::with_options(2, options).launch().await;
+    clients[0].allow_signing_from(Slot(0)).await.unwrap();
+    lead(&clients[0], 5).await.unwrap();
+    let file = |node: usize| {
+        let paths = fs::read_dir(net.path(&format!("node-{node}/terms"))).unwrap();
+        paths
+            .map(|it| it.unwrap().path())
+            .find(|it| it.extension() == Some("bookings".as_ref()))
+            .unwrap()
+    };
+    let (leaders, keepers) = (file(0), file(1));
+    eventually(async || fs::read_to_string(&leaders).unwrap().contains(" first 5 ").then_some(()))
+        .await;
+    (0..2).for_each(|node| _ = net.signal(node, Signal::KILL));
+    fs::write(&keepers, fs::read_to_string(&keepers).unwrap().replace(" first 5 ", " first 4 "))
+        .unwrap();
+
+    let (net, clients) = net.launch().await;
+    net.logs(1, "`*.bookings` in `terms_dir`, is damaged").await;
+    clients[0].allow_signing_from(Slot(0)).await.unwrap();
+    let refusal = lead(&clients[0], 5).await.unwrap_err();
+    assert!(refusal.message().contains("booked it for another process"), "{refusal}");
+    lead(&clients[0], 6).await.unwrap();
+    eventually(async || (!net.at(1, "status").mentions("books no slots")).then_some(())).await;
+}
+
+// Bug 3362.
+#[tokio::test]
+async fn a_slot_that_was_booked_and_not_signed_outlasts_a_clean_stop_of_every_node() {
+    let options = "--nodes 2 --book-slots --consensus-slots --slot-ms 60000";
+    let (mut net, clients) = Devnet::with_options(2, options).launch().await;
+    clients[0].allow_signing_from(Slot(0)).await.unwrap();
+    net.at(0, "expect-slot 5").ok();
+    eventually(async || (clients[0].status().await.unwrap().booked_slots == 1).then_some(())).await;
+    drop(clients);
+    [1, 0].into_iter().for_each(|node| _ = net.signal(node, Signal::TERM));
+    let (_net, clients) = net.launch().await;
+    clients[0].allow_signing_from(Slot(0)).await.unwrap();
+    lead(&clients[0], 5).await.unwrap();
+}
+
+// Bug 3305.
+#[test]
+fn the_doctor_fails_a_keeper_that_cannot_write_its_terms_dir() {
+    let net = Devnet::with_options(2, "--nodes 2 --book-slots --consensus-slots --no-ledger");
+    assert!(net.at(1, "doctor").mentions("bookings can be kept in"));
+    net.edit("node-1/node.toml", "terms_dir = \"terms\"", "terms_dir = \"node.key/terms\"");
+    net.at(1, "doctor").says(1, "FAIL terms   cannot keep bookings in");
+}
+
 #[tokio::test]
 async fn a_transport_that_has_nowhere_to_keep_bookings_says_so_and_books_none() {
     let net = Devnet::with_options(2, "--nodes 2 --book-slots --consensus-slots --no-ledger");

@@ -15,8 +15,10 @@ pub struct Features(pub u64);
 impl Features {
     /// The empty set.
     pub const NONE: Self = Self(0);
+    /// The node answers `Keeping` messages. No epoch needs to turn that on.
+    pub const KEEPING: Self = Self(1);
     /// Those that this release has. A release that assigns a number adds it here, and to docs/protocol.md.
-    pub const OWN: Self = Self::NONE;
+    pub const OWN: Self = Self::KEEPING;
 
     /// Whether the set has no feature.
     pub fn is_empty(&self) -> bool {

@@ -10,6 +10,7 @@ use crate::wire::booking::{Book, Booked};
 use crate::wire::feedback::Report;
 use crate::wire::fields::{array, slot};
 use crate::wire::introduction::Introduction;
+use crate::wire::keeping::Keeping;
 use crate::wire::lease::{Follow, Offer, Trace};
 use crate::wire::moves::{address, address_bytes};
 use crate::wire::nonce::{Nonce, ProcessId};
@@ -95,6 +96,8 @@ pub enum Message {
     Book(Nonce, Book),
     /// The keeper's answer.
     Booked(Nonce, Booked),
+    /// A question about what a keeper holds, with its challenge, or the answer.
+    Keeping(u64, Keeping),
 }
 
 /// Short digests of what nodes must agree on. [`Cluster::digests`](crate::cluster::Cluster::digests) gives them.
@@ -190,6 +193,7 @@ const PATH_ECHO: u8 = 41;
 const VOTE: u8 = 50;
 pub(crate) const BOOK: u8 = 60;
 const BOOKED: u8 = 61;
+const KEEPING: u8 = 62;
 
 /// Every message starts with its type and one 64-bit word.
 fn start(kind: u8, word: u64) -> Vec<u8> {
@@ -402,6 +406,11 @@ impl Message {
                 booked.write_to(&mut out);
                 out
             }
+            Self::Keeping(challenge, keeping) => {
+                let mut out = start(KEEPING, *challenge);
+                keeping.write_to(&mut out);
+                out
+            }
             Self::Forgotten(nonce) => start(FORGOTTEN, nonce.0),
             Self::Nothing(nonce) => start(NOTHING, nonce.0),
             Self::Request(nonce, request) => request.encode(*nonce),
@@ -477,6 +486,7 @@ impl Message {
                         | VOTE
                         | BOOK
                         | BOOKED
+                        | KEEPING
                         | ASK_ANY_TAIL
                 )
         };
@@ -562,6 +572,7 @@ impl Message {
             PART => Self::Part(Part::read(word, rest)?),
             BOOK => Self::Book(nonce, Book::read(rest)?),
             BOOKED => Self::Booked(nonce, Booked::read(rest)?),
+            KEEPING => Self::Keeping(word, Keeping::read(rest)?),
             FOLLOW => Self::Follow(nonce, Follow::read(rest)?),
             OFFER => Self::Offer(nonce, Offer::read(rest)?),
             MOVED => Self::Moved(nonce, PublicKey(array(rest)?), address(rest)?),

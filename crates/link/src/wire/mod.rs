@@ -9,6 +9,7 @@ mod fields;
 pub mod freshness;
 pub mod greeting;
 pub mod introduction;
+pub mod keeping;
 pub mod lease;
 pub mod message;
 pub mod moves;

@@ -27,8 +27,9 @@ impl<H: Host> Core<H> {
             Mail::Disk(result) => self.handle_disk_result(result),
             Mail::Served(reply) => self.protocol.alone().send_reply(self.now, reply),
             Mail::Kept(result) => {
-                self.warnings.note_keeper_file(self.now, result.as_ref().err());
-                self.protocol.end_keeper_task(self.now, result)
+                let fault = result.as_ref().err().cloned();
+                self.protocol.end_keeper_task(self.now, result);
+                self.warnings.note_keeper(self.now, &self.protocol, fault);
             }
             Mail::Signer(answer) => {
                 self.protocol.handle_signature(self.now, &answer.request, answer.result)

@@ -8,8 +8,11 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use kestrel_protocol::{Cluster, Greeting, GreetingStep, Link, Protocol, Time, WIRE_VERSION};
+use kestrel_protocol::{
+    Cluster, Doubt, Greeting, GreetingStep, Link, Protocol, Time, WIRE_VERSION,
+};
 
+use crate::layers::Layers;
 use crate::net::ip_versions::ip_version_advice;
 use crate::net::listener::address_advice;
 use crate::quic::is_other_format;
@@ -126,14 +129,28 @@ impl Warnings {
     }
 
     /// Takes the outcome of a task on the keeper's file. One that has failed is tried again until it succeeds.
-    pub(super) fn note_keeper_file(&mut self, now: Time, fault: Option<&String>) {
-        let warning = self.all.entry(Fault::KeeperFile).or_default();
-        match fault {
-            Some(why) => warning.raise(
-                now,
-                format!("this node books no slots for other validators, which may stop them from signing: {why}"),
-            ),
-            None => warning.ends = now,
+    pub(super) fn note_keeper(&mut self, now: Time, layers: &Layers, fault: Option<String>) {
+        let (warning, broadcast) =
+            (self.all.entry(Fault::KeeperFile).or_default(), layers.broadcast());
+        let lead =
+            "this node books no slots for other validators, which may stop them from signing";
+        match (fault.filter(|_| broadcast.keeps_slots(layers)), broadcast.keeper_doubt(layers)) {
+            (Some(why), _) => warning.raise(now, format!("{lead}: {why}")),
+            (None, Some(doubt)) => {
+                let state = if doubt == Doubt::Damaged {
+                    "damaged"
+                } else {
+                    "lost, a copy, or from before a takeover"
+                };
+                let remedy = "it learns them from its peers in a few seconds; if too few of those can tell, stop it, and \
+                              write `bar SLOT` to that file, with a slot that no validator has reached";
+                let why = format!(
+                    "its file of bookings, `*.bookings` in `terms_dir`, is {state}; {remedy}"
+                );
+                warning.raise(now, format!("{lead}: {why}"));
+                warning.ends = Time::NEVER;
+            }
+            (None, None) => warning.ends = now,
         }
     }
 

@@ -4,7 +4,7 @@
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use kestrel_node::protocol::{PublishError, Width, Write};
 use kestrel_node::shred::{CodedSet, Shredder};
@@ -119,15 +119,26 @@ pub async fn ready(node: &Node) -> Result<(), Error> {
     node.ready().await
 }
 
+/// Bounds the tries of a block that is not booked. Keepers that have just started book nothing for some seconds.
+#[derive(Default)]
+pub struct BookingPatience(Option<Instant>);
+
+impl BookingPatience {
+    pub fn is_left(&mut self) -> bool {
+        self.0.get_or_insert_with(Instant::now).elapsed() < Duration::from_secs(20)
+    }
+}
+
 /// Begins a block in the next slot that will have it.
 pub async fn begin(leader: &Node, parent: Option<BlockRef>) -> Result<(Slot, Publisher), Error> {
     leader.allow_signing_from(Slot(0)).await?;
     ready(leader).await?;
+    let mut patience = BookingPatience::default();
     loop {
         let slot = leader.status().await?.next_leader_slots[0];
         match leader.begin_block(slot, parent).await {
             Err(Error::Publish(PublishError::TooLate(_))) => {}
-            Err(Error::Publish(PublishError::NotBooked(..))) => pause().await,
+            Err(Error::Publish(PublishError::NotBooked(..))) if patience.is_left() => pause().await,
             begun => return Ok((slot, begun?)),
         }
     }
@@ -138,6 +149,7 @@ pub async fn publish(
     parent: Option<BlockRef>,
     bytes: &[u8],
 ) -> Result<BlockRef, Error> {
+    let mut patience = BookingPatience::default();
     loop {
         let (_, mut publisher) = begin(leader, parent).await?;
         let sent = async {
@@ -147,7 +159,7 @@ pub async fn publish(
         match sent.await {
             Err(Error::Publish(PublishError::TooLate(_))) => {}
             // On the clock, a keeper books nothing for its first 3 s.
-            Err(Error::Publish(PublishError::NotBooked(..))) => pause().await,
+            Err(Error::Publish(PublishError::NotBooked(..))) if patience.is_left() => pause().await,
             result => return result,
         }
     }

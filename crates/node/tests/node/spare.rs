@@ -90,10 +90,13 @@ impl Hosts {
         for node in [&self.peer, host] {
             node.open_slot(Slot(slot), host.key()).await?;
         }
+        let mut patience = crate::rig::BookingPatience::default();
         loop {
             match host.publish(Slot(slot), None, generate_key().seed().to_vec()).await {
                 // The peer may not have found a new host yet.
-                Err(Error::Publish(PublishError::NotBooked(..))) => pause().await,
+                Err(Error::Publish(PublishError::NotBooked(..))) if patience.is_left() => {
+                    pause().await
+                }
                 signed => return self.peer.await_block(signed.clone()?.id).await.and(signed),
             }
         }

@@ -34,6 +34,11 @@ impl Protocol {
         self.broadcast.draw_references_from(source);
     }
 
+    /// See [`Broadcast::give_back`](crate::Broadcast::give_back).
+    pub fn give_back(&mut self, unused: Vec<(Slot, crate::Reference)>) {
+        self.broadcast.give_back(unused);
+    }
+
     /// See [`Broadcast::poll_keeper_task`](crate::Broadcast::poll_keeper_task).
     pub fn poll_keeper_task(&mut self) -> Option<KeeperTask> {
         self.broadcast.poll_keeper_task()

@@ -42,19 +42,22 @@ fn a_node_gives_the_share_of_the_stake_that_says_it_has_each_feature() {
     net.nodes[4].linked = false;
     net.meddler = Box::new(|from, _, body: Body| match message(&body) {
         Some(Message::Alive(nonce, challenge, report, mut introduction)) => {
-            introduction.features = [0, 0b10, 0b11, 0, 0][from];
+            introduction.features = [0, 0b100, 0b110, 0, 0][from];
             Some(Message::Alive(nonce, challenge, report, introduction).encode())
         }
         _ => Some(body),
     });
     net.run(3000);
     let report = net.nodes[0].protocol.link().features();
-    let stake_with = [(0, 0.25), (1, 0.375)].into();
+    let stake_with = [(0, 0.0625), (1, 0.25), (2, 0.375)].into();
     assert_eq!(
         report,
-        FeatureReport { stake_with, stake_unheard: 0.0625, ..FeatureReport::default() }
+        FeatureReport {
+            own: Features::OWN,
+            in_force: Features::NONE,
+            stake_with,
+            stake_unheard: 0.0625
+        }
     );
-    assert!(
-        report.to_string().starts_with("0 is not in this release, and 25% of the stake has it;")
-    );
+    assert!(report.to_string().contains("1 is not in this release, and 25% of the stake has it;"));
 }

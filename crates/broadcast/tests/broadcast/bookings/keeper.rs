@@ -1,7 +1,7 @@
 //! What a keeper answers (B3 to B5). Node 0 has no floor, so only the tests ask in its name.
 
 use kestrel_broadcast::booking::KEPT_SLOTS;
-use kestrel_broadcast::booking::file::KeeperTask;
+use kestrel_broadcast::booking::file::{KeeperTask, KeptLine};
 use kestrel_link::cluster::{Cluster, ValidatorFile};
 use kestrel_link::io::counters::Counter;
 use kestrel_link::time::{WallOffset, ms};
@@ -132,16 +132,27 @@ fn what_was_booked_under_a_fast_clock_stays_booked_and_bars_no_slot_that_it_has_
         net.nodes[1].core.set_wall_offset(net.now, WallOffset(seconds * 1_000_000_000));
         net.nodes[1].core.link().cluster().clock().next_after(net.now).0
     };
+    // It books one more slot than it holds, each as that comes, and gives the first.
+    let overfill = |net: &mut Net| {
+        let first = net.nodes[1].core.link().cluster().clock().next_after(net.now).0 + 1;
+        for slot in first..=first + KEPT_SLOTS as u64 {
+            assert_eq!(net.ask(1, slot), Booked);
+            net.run(200);
+        }
+        first
+    };
     net.run(200_000);
-    let fast = set_ahead(&mut net, 3600) - 400;
-    [fast, fast + 200].into_iter().for_each(|first| net.overfill(0, first));
+    set_ahead(&mut net, 3600);
+    let fast = overfill(&mut net);
+    net.run(30_000);
+    let faster = overfill(&mut net);
     let right = set_ahead(&mut net, 0);
     assert_eq!([2, 3, 2].map(|it| net.ask(it, right)), [Booked, Refused, Booked]);
-    net.overfill(0, right - 200);
-    assert_eq!(net.ask(2, right + 1), Booked);
+    let later = overfill(&mut net);
+    assert_eq!(net.ask(2, later + 129), Booked);
 
     set_ahead(&mut net, 3600);
-    for first in [right - 200, fast, fast + 200] {
+    for first in [later, fast, faster] {
         assert_eq!([0, 1, 64, 128].map(|it| net.ask(4, first + it)), [Refused; 4]);
     }
 }
@@ -194,9 +205,13 @@ fn a_cluster_without_bookings_has_no_file() {
 fn nothing_is_booked_in_an_epoch_that_is_not_held() {
     let mut net = quiet(ValidatorFile { last_slot: Some(Slot(9)), ..by_consensus([1; 2]) });
     net.send_book(0, 0, 1, [9, 10]);
-    assert_eq!([net.answer(), net.ask(1, 10)], [Nothing; 2]);
+    // Bug 3356: the leader may have an extension that the keeper lacks.
+    assert_eq!(net.answer(), Booked);
+    let of_both = net.nodes[1].bookings.last().cloned();
+    assert!(matches!(of_both, Some(Message::Booked(_, it)) if (it.booked, it.refused) == (1, 0)));
+    assert_eq!(net.ask(1, 10), Nothing);
     net.nodes[1].core.add_epoch(net.now, epoch(10, 19, &[1])).unwrap();
-    assert_eq!(net.ask(1, 10), Booked);
+    assert_eq!(net.ask(2, 10), Booked);
 }
 
 #[test]
@@ -219,7 +234,9 @@ fn a_slot_of_a_forgotten_epoch_stays_barred_if_the_epoch_is_given_again() {
     net.nodes[1].core.end_keeper_task(net.now, Err("a fault".into()));
     net.nodes[1].has_disk = true;
     net.run(1000);
-    assert_eq!(net.nodes[1].kept.len(), 3, "the old page has been dropped");
+    let is_of_a_page = |it: &&_| matches!(it, KeptLine::Barred(..) | KeptLine::Booked(..));
+    let lines = net.nodes[1].kept.iter().filter(is_of_a_page);
+    assert_eq!(lines.count(), 2, "the old page has been dropped");
     net.restart(1, 1);
     assert_eq!(net.ask(2, 5), Refused);
 }

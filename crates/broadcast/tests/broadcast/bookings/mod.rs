@@ -3,6 +3,7 @@
 mod booker;
 mod copies;
 mod keeper;
+mod recovery;
 mod takeovers;
 
 use kestrel_link::cluster::ValidatorFile;

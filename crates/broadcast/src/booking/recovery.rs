@@ -1,0 +1,207 @@
+//! How a keeper that may have forgotten learns from its peers what has been booked (B10).
+//!
+//! Two thirds of the keepers hold each booked slot, so any sound keepers that weigh over a third include one of them.
+//! The keeper first waits until no answer of its earlier self can complete a booking any more (B11).
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use kestrel_link::cluster::epoch::ValidatorIndex;
+use kestrel_link::io::env::Env;
+use kestrel_link::io::outputs::Outputs;
+use kestrel_link::time::{Time, ms};
+use kestrel_link::wire::keeping::{Holdings, Keeping, Share};
+use kestrel_shred::{PublicKey, Slot};
+
+use super::LAPSE;
+use super::keepers::{Keepers, epochs_with_bookings};
+use super::rounds::{BATCH, BATCH_GAP, Rounds, cannot_answer};
+
+/// What is added to the wait, for clocks that run at different rates.
+const SLACK: Duration = ms(100);
+
+/// For this long it waits for more answers than it needs, so that neither a liar's nor the leader's has to be taken.
+const PATIENCE: Duration = ms(1000);
+
+/// After this long a share makes way for the next, and is asked about again later.
+const TURN: Duration = ms(4000);
+
+/// Shares are asked about several at a time, as long as that makes no more questions in a round than this.
+const QUESTIONS_AT_ONCE: usize = 4 * BATCH;
+
+/// The first round asks the largest keepers, up to this share of the stake. Each further one asks so much more.
+const FIRST_REACH_PERCENT: u128 = 80;
+const FURTHER_REACH_PERCENT: u128 = 10;
+
+pub(super) struct Recovery {
+    /// When the wait ends.
+    from: Time,
+    pub(super) wake_at: Time,
+    /// Each of these has at most one entry for each member of each epoch that has been held.
+    learnt: BTreeSet<Share>,
+    queue: VecDeque<Share>,
+    inquiries: BTreeMap<Share, Inquiry>,
+}
+
+/// The questions about one share.
+struct Inquiry {
+    rounds: Rounds,
+    answers: BTreeMap<PublicKey, Holdings>,
+}
+
+impl Recovery {
+    pub(super) fn new(now: Time) -> Self {
+        let (from, (learnt, queue, inquiries)) = (now + LAPSE + SLACK, Default::default());
+        Self { from, wake_at: from, learnt, queue, inquiries }
+    }
+
+    pub(super) fn has_learnt(&self, share: Share) -> bool {
+        self.learnt.contains(&share)
+    }
+
+    /// The shares that may still be booked, and have not been learnt. This node's own are among them.
+    pub(super) fn lacking(&self, env: &Env) -> impl Iterator<Item = Share> {
+        let all = epochs_with_bookings(env).flat_map(|epoch| {
+            let leaders = epoch.members().iter().filter(|it| it.books_slots && it.stake > 0);
+            leaders.map(|it| Share {
+                leader: *env.cluster.key(it.index),
+                epoch: epoch.spec().first_slot,
+            })
+        });
+        all.filter(|&it| !self.has_learnt(it))
+    }
+
+    /// Puts a share first, since its leader is waiting.
+    pub(super) fn hurry(&mut self, now: Time, share: Share) {
+        if !self.inquiries.contains_key(&share) {
+            self.queue.retain(|&it| it != share);
+            self.queue.push_front(share);
+            self.wake_at = self.wake_at.min(now.max(self.from));
+        }
+    }
+
+    /// Takes an answer, and returns whether it was asked for.
+    pub(super) fn hear(
+        &mut self,
+        env: &Env,
+        from: PublicKey,
+        challenge: u64,
+        told: (Share, Holdings),
+    ) -> bool {
+        let inquiry = self.inquiries.get_mut(&told.0).filter(|it| it.rounds.challenge == challenge);
+        let Some(inquiry) = inquiry else { return false };
+        inquiry.answers.insert(from, told.1);
+        self.wake_at = self.wake_at.min(env.now + BATCH_GAP);
+        true
+    }
+
+    /// Asks, and returns what has been learnt. If the file `is_damaged`, a leader that cannot answer is not trusted.
+    pub(super) fn tick(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        is_damaged: bool,
+    ) -> Vec<(Share, Vec<Holdings>)> {
+        if env.now < self.from {
+            return Vec::new();
+        }
+        let mut learnt = Vec::new();
+        self.inquiries.retain(|&share, inquiry| {
+            let Some(leader) = leader_of(env, share) else { return false };
+            let Some(told) = inquiry.verdict((env, out), (leader, share.epoch), is_damaged) else {
+                return env.now < inquiry.rounds.began + TURN;
+            };
+            self.learnt.insert(share);
+            learnt.push((share, told));
+            false
+        });
+        self.begin_inquiries(env, out);
+        self.wake_at = Time::NEVER;
+        for (&share, inquiry) in &mut self.inquiries {
+            inquiry.ask(env, out, share);
+            let ends = [PATIENCE, TURN].map(|it| inquiry.rounds.began + it);
+            let next =
+                ends.into_iter().filter(|&it| it > env.now).fold(inquiry.rounds.next_at, Time::min);
+            self.wake_at = self.wake_at.min(next);
+        }
+        learnt
+    }
+
+    fn begin_inquiries(&mut self, env: &Env, out: &Outputs) {
+        let most = (QUESTIONS_AT_ONCE / env.cluster.keys().len()).max(1);
+        if self.queue.is_empty() && self.inquiries.len() < most {
+            self.queue = self.lacking(env).collect();
+        }
+        while self.inquiries.len() < most
+            && let Some(share) = self.queue.pop_front()
+        {
+            if !self.has_learnt(share) {
+                let new = || Inquiry { rounds: Rounds::new(env, out), answers: BTreeMap::new() };
+                self.inquiries.entry(share).or_insert_with(new);
+            }
+        }
+    }
+}
+
+/// The leader of a share whose epoch is still held.
+fn leader_of(env: &Env, share: Share) -> Option<ValidatorIndex> {
+    let is_held = env.cluster.epochs().iter().any(|it| it.spec().first_slot == share.epoch);
+    env.cluster.index_of(&share.leader).filter(|_| is_held)
+}
+
+impl Inquiry {
+    fn ask(&mut self, env: &Env, out: &mut Outputs, share: Share) {
+        let silent = |round| {
+            let leader = leader_of(env, share);
+            let keepers = Keepers::new(env, leader, share.epoch);
+            let (reach, mut passed) =
+                (FIRST_REACH_PERCENT + FURTHER_REACH_PERCENT * u128::from(round), 0);
+            let largest =
+                keepers.all().filter(|it| Some(it.0) != env.me).take_while(|&(_, weight)| {
+                    passed += weight;
+                    100 * (passed - weight) < reach * keepers.total()
+                });
+            let is_sound = |it| self.answers.get(env.cluster.key(it)).is_some_and(|it| it.is_sound);
+            let all = largest.map(|it| it.0).chain(leader.filter(|&it| Some(it) != env.me));
+            all.filter(|&it| !is_sound(it)).collect()
+        };
+        self.rounds.ask((env, out), PATIENCE, silent, |_| Keeping::Recall(share));
+    }
+
+    /// The answers that together hold every booked slot, once there are such.
+    fn verdict(
+        &self,
+        (env, out): (&Env, &Outputs),
+        (leader, epoch): (ValidatorIndex, Slot),
+        is_damaged: bool,
+    ) -> Option<Vec<Holdings>> {
+        let (keepers, answer) =
+            (Keepers::new(env, Some(leader), epoch), |it| self.answers.get(env.cluster.key(it)));
+        let is_heard = |it| Some(it) == env.me || answer(it).is_some() || cannot_answer(out, it);
+        let heard: u128 = keepers.all().filter(|it| is_heard(it.0)).map(|it| it.1).sum();
+        let sound = |(it, weight)| Some((answer(it).filter(|it| it.is_sound)?, weight));
+        let (mut sound, total) = (Vec::from_iter(keepers.all().filter_map(sound)), keepers.total());
+        let sound_weight: u128 = sound.iter().map(|it| it.1).sum();
+        if heard < total && 3 * sound_weight < 2 * total && env.now < self.rounds.began + PATIENCE {
+            return None;
+        } else if 3 * sound_weight > total {
+            // Any of them that weigh over a third will do, and the lowest leave out a liar who would bar everything.
+            sound.sort_by_key(|(told, _)| {
+                told.entries.iter().map(|it| it.0.next()).fold(told.bar, Slot::max)
+            });
+            let mut passed = 0;
+            let lowest = sound.into_iter().take_while(|&(_, weight)| {
+                passed += weight;
+                3 * (passed - weight) <= total
+            });
+            return Some(lowest.map(|it| it.0.clone()).collect());
+        }
+        // Too few keepers can tell, and those within reach would be enough to book. The leader's own record stands in.
+        let is_leader_sound = match answer(leader) {
+            Some(told) => told.is_sound,
+            None => cannot_answer(out, leader) && !is_damaged,
+        };
+        let all = keepers.all().map(|it| it.0).chain([leader]).filter_map(answer);
+        (is_leader_sound && 3 * heard >= 2 * total).then(|| all.cloned().collect())
+    }
+}

@@ -1,0 +1,171 @@
+//! Whether a keeper can have forgotten a booking, and how it becomes sure again (B10, B13).
+//!
+//! ```text
+//! no file ──> New ── two thirds know no other file ─────────────────────> sound
+//!              │ witnesses know another                                    │  ^
+//!              v                                                           │  │
+//! a copy ───> Lost <── a takeover, or witnesses know a later file ─────────┘  │
+//! damage ───> Damaged      both: the peers have told it every leader's slots ─┘
+//! ```
+//!
+//! On the clock there is no file, and the keeper only takes the time from its peers.
+
+use std::time::Duration;
+
+use kestrel_link::io::env::Env;
+use kestrel_link::io::outputs::Outputs;
+use kestrel_link::time::{Time, WallOffset};
+use kestrel_link::wire::keeping::{Holdings, Share};
+use kestrel_shred::Slot;
+
+use super::HORIZON;
+use super::file::{Doubt, Heading};
+use super::keepers::{epochs_with_bookings, last_slot};
+use super::recovery::Recovery;
+use super::roll::RollCall;
+
+/// On the clock, the peers' time matters only for this long after a start.
+const TIME_IS_ASKED_FOR: Duration = HORIZON.saturating_mul(3);
+
+#[derive(Default)]
+pub(super) struct Standing {
+    pub(super) heading: Heading,
+    /// Whether the heading, or what the operator is told of it, has changed since it was last written.
+    pub(super) has_changed: bool,
+    pub(super) roll_call: Option<RollCall>,
+    /// There is one exactly while the doubt is `Lost` or `Damaged`.
+    pub(super) recovery: Option<Recovery>,
+    /// Witnesses are believed once in each process, so that they cannot keep it in doubt.
+    was_contradicted: bool,
+    /// On the clock: whether the peers have had their chance to tell the time, and what they have told.
+    pub(super) peers_time: (bool, Option<WallOffset>),
+    /// When the roll call's answers are next weighed.
+    pub(super) review_at: Option<Time>,
+}
+
+/// What a keeper has learnt.
+#[derive(Default)]
+pub(super) struct Lessons {
+    pub(super) shares: Vec<(Share, Vec<Holdings>)>,
+    /// It has not asked about the slots before this one, and never will.
+    pub(super) bar: Slot,
+}
+
+impl Standing {
+    /// Goes by a file that has just been read. One without a `heading` is from release 0.3.0, or is the operator's word.
+    pub(super) fn begin(&mut self, env: &Env, heading: Option<Heading>, found: Option<Doubt>) {
+        self.heading =
+            heading.unwrap_or(Heading { id: new_id(env, 0), term: env.term, doubt: None });
+        match (found, self.heading.doubt) {
+            (Some(Doubt::New), _) => self.heading.doubt = found,
+            (Some(doubt), _) => self.fall_into(env, doubt, 0),
+            (None, None | Some(Doubt::New)) => {}
+            (None, Some(_)) => self.recovery = Some(Recovery::new(env.now)),
+        }
+        self.follow_term(env);
+    }
+
+    /// In another term, another host may have booked under this node's key.
+    pub(super) fn follow_term(&mut self, env: &Env) {
+        if std::mem::replace(&mut self.heading.term, env.term) != env.term {
+            self.fall_into(env, Doubt::Lost, 0);
+        }
+    }
+
+    /// The file gets a new id, above `known`, so that no earlier version of it passes for the latest.
+    fn fall_into(&mut self, env: &Env, doubt: Doubt, known: u64) {
+        self.heading.doubt = self.heading.doubt.max(Some(doubt));
+        self.heading.id = new_id(env, known.max(self.heading.id));
+        (self.roll_call, self.recovery) = (None, Some(Recovery::new(env.now)));
+        (self.has_changed, self.review_at) = (true, Some(env.now));
+    }
+
+    /// Whether the keeper knows every booking of `share` that it has had a part in.
+    pub(super) fn is_sure_of(&self, share: Share) -> bool {
+        self.heading.doubt.is_none()
+            || self.recovery.as_ref().is_some_and(|it| it.has_learnt(share))
+    }
+
+    /// The doubt for which it books nothing for some leader, unless that is only the doubt of a new keeper.
+    pub(super) fn doubt(&self, env: &Env) -> Option<Doubt> {
+        let mut lacking = self.recovery.as_ref()?.lacking(env);
+        self.heading.doubt.filter(|_| lacking.any(|it| it.leader != env.public_key))
+    }
+
+    pub(super) fn review_by(&mut self, time: Time) {
+        self.review_at = Some(self.review_at.map_or(time, |it| it.min(time)));
+    }
+
+    /// Looks again at whom and what to ask.
+    pub(super) fn follow_epochs(&mut self, now: Time) {
+        self.review_by(now);
+        self.roll_call.iter_mut().for_each(|it| it.rounds.next_at = now);
+    }
+
+    pub(super) fn wake_at(&self) -> Time {
+        let asking = self.roll_call.as_ref().map(|it| it.rounds.next_at);
+        let times = [self.review_at, asking, self.recovery.as_ref().map(|it| it.wake_at)];
+        times.into_iter().flatten().fold(Time::NEVER, Time::min)
+    }
+
+    /// The tick of a keeper on the clock, which `began` then.
+    pub(super) fn take_time(&mut self, env: &Env, out: &mut Outputs, began: Time) {
+        self.review_at = None;
+        if env.now >= began + TIME_IS_ASKED_FOR {
+            (self.roll_call, self.peers_time.0) = (None, true);
+        } else if epochs_with_bookings(env).next().is_some() || self.roll_call.is_some() {
+            let call = self.roll_call.get_or_insert_with(|| RollCall::new(env, out));
+            call.ask(env, out, 0, true);
+            self.peers_time = (call.is_over(env, out), call.wall_offset(env));
+            self.review_at = (!self.peers_time.0).then(|| call.patience_ends());
+        }
+    }
+
+    /// The tick of a keeper under consensus. The peers hear of a file only once it `is_saved`.
+    pub(super) fn tick(&mut self, env: &Env, out: &mut Outputs, is_saved: bool) -> Lessons {
+        let is_review_due = self.review_at.take_if(|it| *it <= env.now).is_some();
+        let first_epoch = epochs_with_bookings(env).next().map(|it| it.spec().first_slot);
+        if is_saved && first_epoch.is_some() {
+            self.roll_call.get_or_insert_with(|| RollCall::new(env, out));
+        }
+        if let Some(call) = &mut self.roll_call {
+            let is_round_due = call.rounds.next_at <= env.now;
+            call.ask(env, out, self.heading.id, self.heading.doubt == Some(Doubt::New));
+            if is_review_due || is_round_due {
+                self.review(env, out);
+            }
+        }
+        let lacked = self.doubt(env);
+        let Some(recovery) = &mut self.recovery else { return Lessons::default() };
+        let shares = recovery.tick(env, out, self.heading.doubt == Some(Doubt::Damaged));
+        // Slots may have been booked in epochs that this node has yet to be given again.
+        let has_epochs =
+            self.roll_call.as_ref().is_some_and(|it| it.last_slot(env) <= last_slot(env));
+        let bar = first_epoch.filter(|_| has_epochs && recovery.lacking(env).next().is_none());
+        if bar.is_some() {
+            (self.heading.doubt, self.recovery) = (None, None);
+        }
+        self.has_changed |= bar.is_some() || self.doubt(env) != lacked;
+        Lessons { shares, bar: bar.unwrap_or_default() }
+    }
+
+    fn review(&mut self, env: &Env, out: &Outputs) {
+        let (Some(call), Heading { id, doubt, .. }) = (&self.roll_call, self.heading) else {
+            return;
+        };
+        let (latest, is_new) = (call.latest_file(env), doubt == Some(Doubt::New));
+        if !self.was_contradicted && (latest > id || (is_new && call.knows_earlier(env, id))) {
+            self.was_contradicted = true;
+            self.fall_into(env, Doubt::Lost, latest);
+        } else if is_new && !call.is_over(env, out) {
+            self.review_by(call.patience_ends());
+        } else if is_new && call.knows_only(env, out, id) {
+            (self.heading.doubt, self.has_changed) = (None, true);
+        }
+    }
+}
+
+/// An id is the time, so that it also follows the ids that have been forgotten.
+fn new_id(env: &Env, known: u64) -> u64 {
+    env.now.0.max(known.saturating_add(1))
+}

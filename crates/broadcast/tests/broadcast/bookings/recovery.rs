@@ -1,0 +1,250 @@
+//! Keepers that may have forgotten (B4, B10, B11, B13), and bookings that are given back (B12).
+
+use kestrel_broadcast::booking::BookingFault::Refused;
+use kestrel_broadcast::booking::file::{Doubt, KeptLine};
+use kestrel_broadcast::leader::errors::PublishError::NotBooked;
+use kestrel_link::time::{Time, WallOffset};
+use kestrel_link::wire::keeping::{Keeping, Roll};
+use kestrel_link::wire::message::Message;
+use kestrel_shred::Slot;
+
+use super::{by_consensus, on_clock, started};
+use crate::net::transports::{AMPLE, Net, key};
+
+/// The ways in which a keeper loses its file, and knows it or is told.
+const LOSSES: [fn(&mut Vec<KeptLine>); 3] = [
+    Vec::clear,
+    |file| *file = vec![KeptLine::Found(Doubt::Damaged)],
+    |file| {
+        file.retain(|it| !matches!(it, KeptLine::Booked(..)));
+        file.push(KeptLine::Found(Doubt::Lost));
+    },
+];
+
+trait Faults {
+    fn cut_off(&mut self, nodes: &[usize]);
+    fn restart_with(&mut self, node: usize, loss: fn(&mut Vec<KeptLine>));
+    fn signs(&mut self, node: usize, slot: u64) -> bool;
+    fn doubt(&self, node: usize) -> Option<Doubt>;
+    fn stop_cleanly_and_start(&mut self);
+}
+
+impl Faults for Net {
+    fn cut_off(&mut self, nodes: &[usize]) {
+        self.nodes.iter_mut().enumerate().for_each(|(at, it)| it.side = nodes.contains(&at).into());
+    }
+
+    fn restart_with(&mut self, node: usize, loss: fn(&mut Vec<KeptLine>)) {
+        loss(&mut self.nodes[node].kept);
+        self.restart(node, node);
+    }
+
+    /// Only the leader opens the slot, so nobody holds a block that would show it to be signed.
+    fn signs(&mut self, node: usize, slot: u64) -> bool {
+        _ = self.nodes[node].core.open_slot(self.now, Slot(slot), key(0).public());
+        self.attempt(node, slot).is_ok()
+    }
+
+    fn doubt(&self, node: usize) -> Option<Doubt> {
+        self.nodes[node].core.broadcast().keeper_doubt(self.nodes[node].core.link())
+    }
+
+    fn stop_cleanly_and_start(&mut self) {
+        let unused = self.nodes[0].core.broadcast().unused_bookings(self.nodes[0].core.link());
+        self.restart(0, 0);
+        self.nodes[0].core.give_back(unused);
+    }
+}
+
+// Bugs 3003 and 3480.
+#[test]
+fn a_keeper_that_has_lost_a_booking_never_gives_the_slot_to_another_process() {
+    for (loss, leaders_loss) in
+        LOSSES.iter().flat_map(|&it| [(it, Vec::clear as fn(&mut _)), (it, |_| {})])
+    {
+        let mut net = started(by_consensus([1; 4]));
+        net.cut_off(&[3]);
+        assert!(net.signs(0, 5));
+        net.restart_with(0, leaders_loss);
+        net.restart_with(1, loss);
+        for away in [&[2][..], &[], &[2]] {
+            net.cut_off(away);
+            assert!((0..8).all(|_| !net.signs(0, 5)));
+            net.run(5000);
+        }
+        assert!(net.signs(0, 6));
+    }
+}
+
+#[test]
+fn signing_goes_on_within_five_seconds_of_a_keepers_loss_even_if_it_cannot_do_without_that_keeper()
+{
+    for (count, down) in [(2, &[][..]), (3, &[]), (4, &[3])] {
+        for loss in LOSSES {
+            let mut net = started(by_consensus(vec![1; count]));
+            net.cut_off(down);
+            net.restart_with(1, loss);
+            net.nodes[0].core.expect_slot(net.now, Slot(5)).unwrap();
+            net.run(2000);
+            assert!(net.doubt(1).is_some());
+            net.run(2500);
+            assert_eq!(net.doubt(1), None);
+            assert!(net.signs(0, 5), "the slot that was asked for meanwhile is not lost");
+        }
+    }
+}
+
+#[test]
+fn signing_begins_on_a_new_ledger_and_after_all_have_restarted_without_waiting_for_a_recovery() {
+    for (count, down) in [(2, &[][..]), (4, &[]), (4, &[3])] {
+        let mut net = Net::new(by_consensus(vec![1; count]), AMPLE);
+        net.cut_off(down);
+        assert!(net.signs(0, 5));
+        (0..count).for_each(|node| net.restart(node, node));
+        assert!(net.signs(0, 6));
+    }
+}
+
+#[test]
+fn a_keeper_stays_in_doubt_through_a_restart_until_it_is_told_or_the_operator_names_a_slot() {
+    let mut net = started(by_consensus([1; 2]));
+    assert!(net.signs(0, 5));
+    net.restart_with(0, LOSSES[2]);
+    net.restart_with(1, LOSSES[1]);
+    net.run(1000);
+    net.restart(1, 1);
+    net.run(20_000);
+    assert_eq!((net.signs(0, 5), net.doubt(1)), (false, Some(Doubt::Damaged)));
+    net.restart_with(1, |file| *file = vec![KeptLine::Forgotten(Slot(6))]);
+    assert_eq!([5, 6].map(|slot| net.signs(0, slot)), [false, true]);
+}
+
+// Bug 3483, for a node that is started before its volume is mounted.
+#[test]
+fn a_file_that_comes_back_after_another_has_taken_its_place_is_in_doubt() {
+    let mut net = started(by_consensus([1; 4]));
+    let first_file = net.nodes[1].kept.clone();
+    net.restart_with(1, Vec::clear);
+    net.run(5000);
+    net.cut_off(&[3]);
+    assert!(net.signs(0, 5));
+    net.cut_off(&[2]);
+    net.nodes[1].kept = first_file;
+    net.restart(1, 1);
+    net.run(200);
+    net.restart(0, 0);
+    assert!((0..8).all(|_| !net.signs(0, 5)));
+}
+
+#[test]
+fn a_keeper_is_in_doubt_in_a_new_term_since_another_host_may_have_kept_meanwhile() {
+    let mut net = started(by_consensus([1; 4]));
+    net.restart(1, 1);
+    net.nodes[1].core.link_mut().env.term = 7;
+    net.run(1000);
+    assert_eq!(net.doubt(1), Some(Doubt::Lost));
+    net.run(3000);
+    assert_eq!(net.doubt(1), None);
+}
+
+#[test]
+fn an_answer_from_before_a_keepers_loss_completes_no_booking_after_its_recovery() {
+    let mut net = started(by_consensus([1; 4]));
+    let copy = net.add_copy(0);
+    net.cut_off(&[0, 1]);
+    net.nodes[0].core.expect_slot(net.now, Slot(5)).unwrap();
+    net.run(500);
+    net.cut_off(&[0]);
+    net.restart_with(1, LOSSES[1]);
+    net.run(5000);
+    net.cut_off(&[0, 2]);
+    assert!(net.signs(copy, 5));
+    assert!((0..8).all(|_| !net.signs(0, 5)));
+}
+
+// Bug 3002.
+#[test]
+fn on_the_clock_a_step_back_of_a_keeper_that_restarts_and_of_the_leader_frees_no_slot() {
+    for (step_ms, is_before_restart) in
+        [(15_000, false), (8000, false), (2000, true), (4000, true), (15_000, true)]
+    {
+        let mut net = started(on_clock([1; 4]));
+        net.cut_off(&[2]);
+        net.run_to_slot(19);
+        // It could sign the slot. A block would only come back to the next process, and stop that.
+        assert!(
+            net.nodes[0].core.broadcast().booking_status(net.nodes[0].core.link()).booked_ahead > 0
+        );
+        net.cut_off(&[3]);
+        let step_back = |net: &mut Net, node: usize| {
+            net.nodes[node].core.set_wall_offset(net.now, WallOffset::from_ms(-step_ms));
+        };
+        let right = net.cluster.clone();
+        let behind = (*right).clone().with_wall_offset(WallOffset::from_ms(-step_ms));
+        if is_before_restart {
+            net.cluster = behind.into();
+        }
+        [0, 1].into_iter().for_each(|node| net.restart(node, node));
+        net.cluster = right;
+        net.run(if is_before_restart { 0 } else { 1000 });
+        [0, 1].into_iter().for_each(|node| step_back(&mut net, node));
+        let again: Time = net.nodes[0].core.link().cluster().clock().start(Slot(20));
+        net.run((again - net.now).as_millis() as u64);
+        let outcome = net.attempt(0, 20);
+        assert!(
+            matches!(outcome, Err(NotBooked(..))),
+            "{step_ms} ms, {is_before_restart}: {outcome:?}"
+        );
+    }
+}
+
+#[test]
+fn a_member_that_tells_a_false_time_delays_a_keeper_by_seconds_at_most() {
+    let mut net = started(on_clock([1; 2]));
+    net.nodes[0].linked = false;
+    net.restart(1, 1);
+    let link = net.nodes[1].core.link();
+    let echo = link.out.rng.get_seed() ^ net.now.0.rotate_left(32);
+    net.run(1);
+    net.nodes[0].linked = true;
+    let roll = Roll { echo, time: Time(u64::MAX), ..Roll::default() };
+    net.say(0, 1, |_| Message::Keeping(0, Keeping::Roll(roll)));
+    net.run_to_slot(25);
+    assert!(!net.signs(0, 25), "the false time was not heard");
+    net.run_to_slot(36);
+    assert!(net.signs(0, 36));
+}
+
+// Bug 3362.
+#[test]
+fn the_next_process_signs_what_a_clean_stop_has_left_unused_and_nothing_that_was_signed() {
+    let mut net = started(by_consensus([1; 4]));
+    (5..9).for_each(|slot| net.nodes[0].core.expect_slot(net.now, Slot(slot)).unwrap());
+    assert!(net.signs(0, 5));
+    net.stop_cleanly_and_start();
+    (1..4).for_each(|node| net.restart(node, node));
+    assert_eq!([5, 6].map(|slot| net.signs(0, slot)), [false, true]);
+
+    // One keeper has missed a whole process, and the others restart after they have freed the slot.
+    net.cut_off(&[3]);
+    net.nodes[0].core.expect_slot(net.now, Slot(7)).unwrap();
+    net.run(500);
+    net.stop_cleanly_and_start();
+    (1..4).for_each(|node| net.restart(node, node));
+    net.cut_off(&[2]);
+    assert!(net.signs(0, 7));
+}
+
+#[test]
+fn a_release_that_comes_again_frees_no_slot_that_has_been_booked_since() {
+    let mut net = started(by_consensus([1; 2]));
+    net.nodes[0].core.expect_slot(net.now, Slot(5)).unwrap();
+    net.run(500);
+    let unused = net.nodes[0].core.broadcast().unused_bookings(net.nodes[0].core.link());
+    net.stop_cleanly_and_start();
+    assert!(net.signs(0, 5));
+    net.restart(0, 0);
+    net.nodes[0].core.give_back(unused);
+    net.nodes[0].core.open_slot(net.now, Slot(5), key(0).public()).unwrap();
+    assert_eq!(net.attempt(0, 5), Err(NotBooked(Slot(5), Refused)));
+}

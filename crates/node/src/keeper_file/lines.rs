@@ -1,0 +1,69 @@
+//! The text of a keeper's file, which has one line for each fact. Release 0.3.0 skips the lines that it does not know.
+
+use kestrel_protocol::{Doubt, Heading, KeptLine, PageName, Reference};
+use kestrel_shred::Slot;
+
+const STANDINGS: [(Option<Doubt>, &str); 4] = [
+    (None, "sound"),
+    (Some(Doubt::New), "new"),
+    (Some(Doubt::Lost), "lost"),
+    (Some(Doubt::Damaged), "damaged"),
+];
+
+pub(super) fn text(lines: &[KeptLine]) -> String {
+    lines.iter().filter_map(|&it| line(it)).collect()
+}
+
+fn line(line: KeptLine) -> Option<String> {
+    let name = |it: PageName| {
+        format!("{} {}", it.key, if it.is_of_first_epoch { "first" } else { "later" })
+    };
+    Some(match line {
+        KeptLine::Booked(page, slot, it) => format!("booked {} {slot} {}\n", name(page), it.0),
+        KeptLine::Released(page, slot, it) => format!("released {} {slot} {}\n", name(page), it.0),
+        KeptLine::Barred(page, slot) => format!("barred {} {slot}\n", name(page)),
+        KeptLine::Forgotten(slot) => format!("forgotten {slot}\n"),
+        KeptLine::Met(key, [lowest, highest]) => format!("met {key} {lowest} {highest}\n"),
+        KeptLine::Heading(Heading { id, term, doubt }) => {
+            format!("file {id} {term} {}\n", STANDINGS.iter().find(|it| it.0 == doubt)?.1)
+        }
+        KeptLine::Found(_) => return None,
+    })
+}
+
+/// What each whole line says, if it makes sense.
+pub(super) fn parse_all(bytes: &[u8]) -> impl Iterator<Item = Option<KeptLine>> {
+    let whole = bytes.split_inclusive(|&it| it == b'\n').filter(|it| it.ends_with(b"\n"));
+    whole.map(|line| parse(str::from_utf8(line).ok()?))
+}
+
+/// The slot of a file that the operator has replaced by the words `bar SLOT`.
+pub(super) fn parse_bar(bytes: &[u8]) -> Option<Slot> {
+    str::from_utf8(bytes).ok()?.trim().strip_prefix("bar ")?.parse().ok().map(Slot)
+}
+
+fn parse(line: &str) -> Option<KeptLine> {
+    let number = |word: &str| word.parse().ok();
+    let page = |key: &str, epochs| {
+        let is_of_first_epoch = ["later", "first"].iter().position(|&it| it == epochs)? == 1;
+        Some(PageName { key: key.parse().ok()?, is_of_first_epoch })
+    };
+    Some(match Vec::from_iter(line.split_whitespace())[..] {
+        ["booked", key, epochs, slot, it] => {
+            KeptLine::Booked(page(key, epochs)?, Slot(number(slot)?), Reference(number(it)?))
+        }
+        ["released", key, epochs, slot, it] => {
+            KeptLine::Released(page(key, epochs)?, Slot(number(slot)?), Reference(number(it)?))
+        }
+        ["barred", key, epochs, slot] => KeptLine::Barred(page(key, epochs)?, Slot(number(slot)?)),
+        ["forgotten", slot] => KeptLine::Forgotten(Slot(number(slot)?)),
+        ["met", key, lowest, highest] => {
+            KeptLine::Met(key.parse().ok()?, [number(lowest)?, number(highest)?])
+        }
+        ["file", id, term, standing] => {
+            let doubt = STANDINGS.iter().find(|it| it.1 == standing)?.0;
+            KeptLine::Heading(Heading { id: number(id)?, term: number(term)?, doubt })
+        }
+        _ => return None,
+    })
+}
