@@ -69,6 +69,7 @@ A *tester* or a *second reader* in these pages is a language model that did not 
 | [witnesses](witnesses.md) | Why is every header logged, and what does that cost? |
 | [the-last-witness](the-last-witness.md) | How can a confirmed version never be forgotten, with bounded queues? |
 | [bookings](bookings.md) | How is a validator kept from signing twice when no file can show that it is the latest? |
+| [closed-as-limits](closed-as-limits.md) | Which of six bugs that were closed as limits truly have no fix? |
 | [failover](failover.md) | How does a spare take over safely with no record or fence? |
 | [messages](messages.md) | How do reliable messages share the port and the link without delaying votes? |
 | [the-example-chain](the-example-chain.md) | Why did the example chain stall for good on a busy machine? |

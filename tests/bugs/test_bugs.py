@@ -1,7 +1,7 @@
 """Runs each script of scripts.txt on real processes.
 
 A script exits with 1 if its bug shows, 0 if not, and 2 if it could not tell. With `--control` it leaves its trigger out.
-The test of a bug that the README or docs/known-issues.md lists is expected to fail, and must do so unless its line says `sometimes`.
+The test of a bug that the README lists is expected to fail, and must do so unless its line says `sometimes`.
 A line that says `fixed` is of the fixed part of such a bug, and must pass. Words that begin with `--` go to the script.
 """
 
@@ -15,8 +15,7 @@ import pytest
 
 HERE = Path(__file__).resolve().parent
 ROOT = HERE.parents[1]
-LISTS = "\n".join((ROOT / name).read_text() for name in ["README.md", "docs/known-issues.md"])
-OPEN = set(re.findall(r"^- \*\*(\d+)\.\*\*", LISTS, re.MULTILINE))
+OPEN = set(re.findall(r"^- \*\*(\d+)\.\*\*", (ROOT / "README.md").read_text(), re.MULTILINE))
 
 
 class BugShows(Exception):
