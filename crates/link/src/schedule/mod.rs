@@ -10,6 +10,7 @@
 
 pub mod guess;
 pub mod openings;
+mod slot_map;
 
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
@@ -272,7 +273,7 @@ impl Schedule {
     /// About how far apart the slots are. Consensus may open them faster than the clock would.
     pub fn pace(&self) -> Duration {
         let lanes = self.openings.iter().flat_map(|all| all.values());
-        let recent = lanes.map(|openings| openings.recent().len()).max().unwrap_or(0);
+        let recent = lanes.map(|openings| openings.recent_count()).max().unwrap_or(0);
         let measured = LIVE_AFTER_END.checked_div(recent as u32);
         measured.map_or(self.clock.slot_len, |measured| measured.min(self.clock.slot_len))
     }

@@ -9,13 +9,14 @@
 //! however long it lasts, since its leader may open it much later than this node did, or may wait
 //! out a halt in it.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use kestrel_shred::{Lanes, PublicKey, Slot};
 
 use crate::cluster::REMOVED_VALIDATOR_GRACE;
+use crate::schedule::slot_map::SlotMap;
 use crate::time::{LIVE_AFTER_END, Time, ms};
 
 /// If their leaders are known ahead, the slots within this distance of an opened slot or of the
@@ -62,9 +63,9 @@ struct Opened {
 pub struct Openings {
     capacity: usize,
     /// At most `capacity`, or up to [`REMEMBERED_SLOTS`] while the lowest is live.
-    slots: BTreeMap<Slot, Opened>,
-    /// Those of them that were still live when a slot was last passed.
-    recent: BTreeSet<Slot>,
+    slots: SlotMap<Opened>,
+    /// Those of them that were still live when a slot was last passed, and when each was passed itself.
+    recent: SlotMap<Time>,
     /// The last slot of each run of forgotten ones, and when the run's first was opened. They go back just over
     /// [`REMOVED_VALIDATOR_GRACE`].
     forgotten: VecDeque<(Slot, Time)>,
@@ -85,7 +86,7 @@ impl Openings {
     /// the root has reached is passed at once, and is live only so that this node can still relay
     /// the shreds that it has kept.
     pub fn open(&mut self, now: Time, slot: Slot, leader: PublicKey, len: Duration) -> bool {
-        if self.slots.contains_key(&slot) {
+        if self.slots.get(slot).is_some() {
             return false;
         }
         let passed = if self.is_rooted(slot) { now } else { Time::NEVER };
@@ -93,23 +94,25 @@ impl Openings {
         self.pass(now, slot);
         // Room is made first, so that even the lowest slot is remembered while its opening takes effect.
         while self.is_full()
-            && let Some((lowest, Opened { times, .. })) = self.slots.pop_first()
+            && let Some(&(lowest, Opened { times, .. })) = self.slots.first()
         {
             self.forget(now, lowest, times.opened);
         }
         self.lowest = Some(self.lowest.map_or(slot, |it| it.min(slot)));
-        self.recent.insert(slot);
+        self.recent.insert(slot, passed);
         self.slots.insert(slot, Opened { times, leader, has_block_begun: false });
         true
     }
 
     fn is_full(&self) -> bool {
-        let is_lowest_live = self.recent.first() == self.slots.keys().next();
+        let is_lowest_live =
+            self.recent.first().map(|it| it.0) == self.slots.first().map(|it| it.0);
         self.slots.len() >= if is_lowest_live { REMEMBERED_SLOTS } else { self.capacity }
     }
 
     fn forget(&mut self, now: Time, slot: Slot, opened: Time) {
-        self.recent.remove(&slot);
+        self.slots.remove(slot);
+        self.recent.remove(slot);
         match self.forgotten.back_mut() {
             Some((last, at)) if slot <= *last || opened < *at + COARSE_TIME => {
                 *last = slot.max(*last)
@@ -134,8 +137,8 @@ impl Openings {
 
     /// When the last slot before `slot` was opened, unless the root has reached that.
     pub(super) fn lagged_at(&self, slot: Slot) -> Option<Time> {
-        let (&last, opened) = self.slots.range(..slot).next_back()?;
-        (!self.is_rooted(last)).then_some(opened.times.opened)
+        let (last, opened) = self.slots.before(slot)?;
+        (!self.is_rooted(*last)).then_some(opened.times.opened)
     }
 
     /// Notes the slots of the durable root, and of the latest root that is still awaited.
@@ -146,19 +149,24 @@ impl Openings {
 
     /// Passes the open slots below `slot`.
     fn pass(&mut self, now: Time, slot: Slot) {
-        self.recent.retain(|recent| {
-            let times = &mut self.slots.get_mut(recent).expect("a recent slot is remembered").times;
-            if *recent < slot {
-                times.passed = times.passed.min(now);
+        let changes = |&(it, passed): &(Slot, Time)| {
+            (it < slot && now < passed) || now >= passed + LIVE_AFTER_END
+        };
+        for (recent, passed) in Vec::from_iter(self.recent.onward(Slot(0)).copied().filter(changes))
+        {
+            if now < passed {
+                self.slots.get_mut(recent).expect("a recent slot is remembered").times.passed = now;
+                *self.recent.get_mut(recent).expect("it was just found") = now;
+            } else {
+                self.recent.remove(recent);
             }
-            now < times.passed + LIVE_AFTER_END
-        });
+        }
     }
 
     /// Starts the timers of `slot` again if it has not been passed, because its block has only now
     /// begun. Peers can cause that once in each slot. Returns whether it did.
     pub fn note_block_begun(&mut self, now: Time, slot: Slot, is_own: bool) -> bool {
-        let open = self.slots.get_mut(&slot).filter(|it| it.times.passed == Time::NEVER);
+        let open = self.slots.get_mut(slot).filter(|it| it.times.passed == Time::NEVER);
         let Some(open) = open.filter(|it| is_own || !it.has_block_begun) else { return false };
         (open.times.start, open.has_block_begun) = (now, true);
         true
@@ -166,27 +174,31 @@ impl Openings {
 
     /// The latest slot that the client has opened, or has named a root in.
     pub(super) fn latest(&self) -> Option<Slot> {
-        self.slots.keys().next_back().copied().max(self.root).max(self.named_root)
+        self.slots.last().map(|it| it.0).max(self.root).max(self.named_root)
     }
 
     /// The latest slot that has been opened or rooted, and the nearby slots after it.
     pub(super) fn upcoming(&self) -> Range<Slot> {
-        let reached = self.slots.keys().next_back().copied().max(self.root).unwrap_or_default();
+        let reached = self.slots.last().map(|it| it.0).max(self.root).unwrap_or_default();
         reached..Slot(reached.0.saturating_add(NEARBY_SLOTS + 1))
     }
 
     /// The opened slots that are live or have lately been, in order.
-    pub(super) fn recent(&self) -> impl ExactSizeIterator<Item = Slot> {
-        self.recent.iter().copied()
+    pub(super) fn recent(&self) -> impl Iterator<Item = Slot> {
+        self.recent.onward(Slot(0)).map(|it| it.0)
+    }
+
+    pub(super) fn recent_count(&self) -> usize {
+        self.recent.len()
     }
 
     /// The opened slots from `first` on, in order.
     pub(super) fn opened_from(&self, first: Slot) -> impl Iterator<Item = Slot> {
-        self.slots.range(first..).map(|(&slot, _)| slot)
+        self.slots.onward(first).map(|it| it.0)
     }
 
     pub(super) fn leader(&self, slot: Slot) -> Option<&PublicKey> {
-        Some(&self.slots.get(&slot)?.leader)
+        Some(&self.slots.get(slot)?.leader)
     }
 
     /// Whether `slot` is recent enough for the client to open it. An engine's call to open a slot may
@@ -205,8 +217,8 @@ impl Openings {
 
     /// A slot that was skipped starts and ends when the next one was opened.
     pub(super) fn times(&self, slot: Slot) -> SlotTimes {
-        match self.slots.range(slot..).next() {
-            Some((&next, opened)) if next == slot => opened.times,
+        match self.slots.onward(slot).next() {
+            Some((next, opened)) if *next == slot => opened.times,
             Some((_, next)) if Some(slot) > self.root || self.is_nearby(slot) => {
                 SlotTimes::skipped_at(next.times.opened)
             }
@@ -230,7 +242,8 @@ impl Openings {
 
     fn is_nearby(&self, slot: Slot) -> bool {
         let nearby = nearby(slot);
-        nearby.contains(&self.root.unwrap_or_default()) || self.slots.range(nearby).next().is_some()
+        nearby.contains(&self.root.unwrap_or_default())
+            || self.opened_from(*nearby.start()).next().is_some_and(|it| it <= *nearby.end())
     }
 }
 
@@ -242,6 +255,20 @@ pub(super) fn nearby(slot: Slot) -> RangeInclusive<Slot> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    // Bug 3482.
+    #[test]
+    fn an_opening_copies_few_of_the_openings_that_an_earlier_copy_holds() {
+        let (mut openings, leader) = (Openings::new(Lanes::ONE), PublicKey([1; 32]));
+        let mut open = |slot| {
+            openings.open(Time(0) + ms(slot), Slot(slot), leader, ms(400));
+            (slot >= 20_000).then(|| openings.clone())
+        };
+        let copies = Vec::from_iter((0..20_002).filter_map(&mut open));
+        let address = |copy: &Openings, slot| copy.leader(slot).map(std::ptr::from_ref);
+        let is_copied = |&slot: &Slot| address(&copies[0], slot) != address(&copies[1], slot);
+        assert!(copies[1].opened_from(Slot(0)).filter(is_copied).count() < 200);
+    }
 
     // Bug 863.
     #[test]
