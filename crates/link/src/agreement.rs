@@ -87,7 +87,7 @@ impl Agreement {
         tip: Option<BlockRef>,
         digests: Digests,
     ) {
-        let (at, difference) = (link.env.now, compare(&link.env.cluster, digests));
+        let (at, difference) = (link.env.now, compare(&link.env.cluster, tip, digests));
         let early = tip.filter(|it| link.env.schedule().is_premature(it.slot, at));
         let early_tip =
             early.map(|it| (it.slot, at)).or_else(|| self.answers.get(&from)?.early_tip);
@@ -173,12 +173,15 @@ impl Agreement {
     }
 }
 
-/// Epochs are compared only if this node has one that starts at the same slot, since the peer may be
-/// ahead of it or far behind.
-fn compare(cluster: &Cluster, theirs: Digests) -> Option<Difference> {
+/// The peer's epoch is compared only at slots that this node's epochs govern, since the peer may be ahead of it or far
+/// behind. Those are the epoch's first slot, and that of the peer's `tip` unless it is of a lane that lags.
+fn compare(cluster: &Cluster, tip: Option<BlockRef>, theirs: Digests) -> Option<Difference> {
     let is_other = |(first_slot, digest)| {
-        let own = cluster.epoch_of_slot(first_slot);
-        own.spec().first_slot == first_slot && own.short_digest() != digest
+        let tip = tip.map(|it| cluster.lanes().slot_of(it.slot)).filter(|&it| it >= first_slot);
+        let known = [first_slot].into_iter().chain(tip).filter(|&it| cluster.governs_slot(it));
+        known
+            .map(|slot| cluster.epoch_of_slot(slot))
+            .any(|own| (own.spec().first_slot, own.short_digest()) != (first_slot, digest))
     };
     if theirs.settings != cluster.digests(None).settings {
         Some(Difference::Settings)

@@ -88,7 +88,9 @@ impl Ledger {
         let start = env.lanes().lane_of(Slot(self.told_lanes.len() as u64 + 1));
         let lane = *self.told_lanes.entry(peer).and_modify(|it| *it = next(*it)).or_insert(start);
         let tip = self.forks[lane].undamaged_tip(last, self.wants.damaged());
-        out.send_message(env, peer, &Message::Tip(nonce, tip, env.cluster.digests(tip)));
+        // A lane may have stopped in an epoch that no longer matters.
+        let latest = self.forks.values().filter_map(|it| it.tip_up_to(last)).max();
+        out.send_message(env, peer, &Message::Tip(nonce, tip, env.cluster.digests(latest)));
         // Looking for the proofs that the peer lacks is work too, and is done only if one can be sent.
         if broadcast.server.may_read(env, out, peer) {
             for (slot, signer) in self.equivocations.offer(out, first, listed) {

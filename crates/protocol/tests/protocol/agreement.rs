@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use kestrel_protocol::{Cluster, EpochSpec, Event, NotReady, ScheduleKind, ValidatorFile};
-use kestrel_shred::{CodingRule, Slot};
+use kestrel_shred::{CodingRule, Lanes, Slot};
 
 use crate::consensus_slots::{launch, open_at, publish};
 use crate::net::*;
@@ -130,25 +130,27 @@ fn readiness_with_an_epoch(change: fn(&mut EpochSpec)) -> Result<(), NotReady> {
 
 #[test]
 fn a_node_whose_epoch_differs_from_its_peers_says_so() {
-    let changes: [fn(&mut EpochSpec); 4] = [
+    let changes: [fn(&mut EpochSpec); 6] = [
+        // Bug 3355.
+        |spec| spec.first_slot = Slot(4),
+        |spec| (spec.first_slot, spec.validators[1].stake) = (Slot(4), 7),
         |spec| spec.validators[1].stake += 1,
         |spec| spec.validators[1].link_mbit = 100,
         |spec| spec.leaders = vec![key(0).public()],
         |spec| spec.max_block_bytes = Some(1000),
     ];
-    assert_eq!(changes.map(readiness_with_an_epoch), [Err(NotReady::OtherEpoch); 4]);
+    assert_eq!(changes.map(readiness_with_an_epoch), [Err(NotReady::OtherEpoch); 6]);
 }
 
 #[test]
-fn an_epoch_that_is_only_written_otherwise_or_starts_at_another_slot_is_no_difference() {
-    let changes: [fn(&mut EpochSpec); 5] = [
+fn an_epoch_that_is_only_written_otherwise_is_no_difference() {
+    let changes: [fn(&mut EpochSpec); 4] = [
         |spec| spec.validators.reverse(),
         |spec| spec.validators[1].address.set_port(9),
         |spec| spec.last_slot = Slot(99),
         |spec| spec.max_block_bytes = Some(8_000_000),
-        |spec| (spec.first_slot, spec.validators[1].stake) = (Slot(4), 7),
     ];
-    assert_eq!(changes.map(readiness_with_an_epoch), [Ok(()); 5]);
+    assert_eq!(changes.map(readiness_with_an_epoch), [Ok(()); 4]);
 }
 
 // Bug 712.
@@ -190,4 +192,30 @@ fn a_node_that_no_peer_agrees_with_says_so_however_much_stake_it_thinks_it_has()
     restart_with(&mut net, 3, file([1, 1, 1, 10]));
     net.run(16_000);
     assert_eq!(readiness(&net, 3), Err(NotReady::OtherEpoch));
+}
+
+// Bug 3363.
+#[test]
+fn a_lane_that_has_stopped_keeps_no_past_epoch_wrong() {
+    let (schedule, lanes) = (ScheduleKind::Consensus, Lanes::new(2).unwrap());
+    let file = ValidatorFile { schedule, lanes, leaders: Vec::new(), ..file([1; 4]) };
+    let mut net = launch(ending(0, file));
+    for node in 0..4 {
+        let members = |stake| (0..4).map(move |it| validator(it, if it == 2 { stake } else { 10 }));
+        let past =
+            EpochSpec::new(Slot(1)..=Slot(4), members(if node == 3 { 11 } else { 10 }).collect());
+        for spec in [past, EpochSpec::new(onward(5), members(10).collect())] {
+            net.with(node, |protocol, now| protocol.add_epoch(now, spec)).unwrap();
+        }
+    }
+    for (place, leader) in [(3, 1), (10, 0)] {
+        (0..4).for_each(|node| open_at(&mut net, node, place, leader));
+        publish(&mut net, leader, place, None, 100);
+        net.run(3000);
+    }
+    net.run(20_000);
+    for _ in 0..600 {
+        net.run(100);
+        assert_eq!(readiness(&net, 3), Ok(()));
+    }
 }
