@@ -39,6 +39,27 @@ fn contents(slot: Slot) -> Vec<u8> {
     slot.0.to_le_bytes().repeat(25_000)
 }
 
+// Bug 3016.
+#[tokio::test]
+async fn the_doctor_judges_the_disk_by_the_slot_time_of_the_stored_epochs() {
+    let mut net = Devnet::init(1, 0);
+    let mut file: ValidatorFile = toml::from_str(&net.text("validators.toml")).unwrap();
+    (file.last_slot, file.genesis_unix_ms) = (Some(Slot(0)), file.genesis_unix_ms - 600_000);
+    net.write("validators.toml", toml::to_string(&file).unwrap());
+    let hours = |net: &Devnet| {
+        let said = net.at(0, "doctor").stdout;
+        let (before, _) = said.split_once(" hours of full blocks").expect(&said);
+        before.rsplit(' ').next().unwrap().parse::<f64>().unwrap()
+    };
+    let before = hours(&net);
+    net.start(0);
+    let mut epoch = EpochSpec::new(Slot(1)..=Slot(1 << 20), file.validators);
+    (epoch.slot_ms, epoch.start_unix_ms) = (Some(4_000_000), Some(file.genesis_unix_ms + 400));
+    net.up(0).await.add_epoch(epoch).await.unwrap();
+    net.signal(0, Signal::TERM);
+    assert!(hours(&net) > 100.0 * before.max(0.1));
+}
+
 #[tokio::test]
 async fn no_block_is_lost_when_one_validator_joins_and_another_leaves() {
     // Three validators, a member without stake, and a node that the validator file does not list.
