@@ -28,4 +28,20 @@ An unknown slot lasts at least 10 ms, and is over when the next known epoch begi
 | Have `--now` give a low floor, and rely on that bar. | It knows nothing of the peers' time, and a node of the last release has no bar. |
 | Report the slots of unknown epochs by the guess until one is shown wrong. | A report cannot be taken back, and a node sees the same whether those slots are short or long. |
 
+## The explorer
+
+Seeds with bit 46 give each later epoch a slot time, and set a node's clock wrong by 10 s or an hour while it takes an epoch or a floor. Epochs already came late and in any order.
+With one fix taken out at a time, the first 24 such seeds fail as follows.
+
+| without | seeds that fail | as |
+| --- | --- | --- |
+| 3350 | 4 | refuses to lead |
+| the bar on a floor from a guess | 3 | signs a slot twice |
+| 3351 | 3 | refuses a finalized root |
+| 3015 | 5 | calls a slot missing that never began |
+| 3205 | 1 | tells a wrong slot or slot time |
+| 3353 | none, and 4 of the next 120 | gives a slot no verdict |
+
+It has no transports, bookings or command line, so it cannot find 3208, 3358 or 3361. A clock is wrong for one turn only, since a longer fault would need excuses in most of the model.
+
 A floor that a client reads off a guess is still a false floor. The bar covers it only if the node's clock was right then.

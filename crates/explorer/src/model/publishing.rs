@@ -113,12 +113,13 @@ impl NodeModel {
         }
     }
 
-    /// Whether `slot` had begun when a floor was given, at a time that the validator file does not govern (S3).
+    /// Whether `slot` had begun when a floor was given, at a time by the node's clock that the validator file does not govern (S3).
     fn may_have_guessed_floor_in(&self, plan: &Plan, slot: Slot) -> bool {
         let later = plan.epochs.get(1).map(|it| plan.lanes.first_place(it.first_slot));
         // A call waits for the node's next turn.
         let given_by = self.running.floor_at + ms(1);
-        plan.is_clock() && later.is_some_and(|it| plan.slot_start(it.max(slot)) <= given_by)
+        let has_begun = |place| plan.is_clock() && plan.slot_start(place) <= given_by;
+        has_begun(slot) && (later.is_some_and(has_begun) || self.running.has_been_ahead)
     }
 
     /// The most ranges of signed slots that can begin above the root. A full record gives up the gaps
