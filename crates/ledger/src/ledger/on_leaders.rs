@@ -113,9 +113,7 @@ impl Ledger {
 
     /// Whether an opening of `slot` needs the store, because the protocol remembers only the end of the rooted chain.
     pub fn is_old_slot(&self, link: &Link, slot: Slot) -> bool {
-        link.env.schedule().is_opened_by_client()
-            && !link.env.cluster.has_forgotten(slot)
-            && self.forks.is_long_final(slot)
+        link.env.schedule().is_opened_by_client() && self.forks.is_long_final(slot)
     }
 
     /// Opens a slot that may be old.
@@ -133,10 +131,14 @@ impl Ledger {
             .or_else(|| self.final_blocks_from(cluster.lanes().lane_of(slot), slot).next())
             .filter(|it| it.block.slot == slot);
         cluster.check_opening(slot, leader)?;
-        if cluster.has_forgotten(slot) {
-            return Ok(());
-        } else if let Some(info) = rooted.filter(|info| info.signer != leader) {
+        if let Some(info) = rooted.filter(|info| info.signer != leader) {
             return Err(OpenError::OtherSigner { slot, signer: info.signer });
+        } else if cluster.has_forgotten(slot) {
+            // The opening is not kept, but the rooted chain gives the verdict without the epoch.
+            if self.forks.is_final(slot) {
+                self.deadlines.note_opened(&link.env, &mut self.out, &self.forks, slot, stored);
+            }
+            return Ok(());
         }
         let is_new = broadcast.open_slot(link, slot, leader)?;
         if known.is_none() {

@@ -133,8 +133,8 @@ impl Protocol {
         self.ledger.is_saving_epoch(slots)
     }
 
-    /// Starts `slot` at this node, and names its leader. Repeating a call changes nothing, and nor does
-    /// opening a slot whose epoch has been forgotten.
+    /// Starts `slot` at this node, and names its leader. Repeating a call changes nothing. A slot whose epoch has
+    /// been forgotten is only checked against the rooted chain, and gets its verdict from that at each call.
     pub fn open_slot(&mut self, now: Time, slot: Slot, leader: PublicKey) -> Result<(), OpenError> {
         self.open_old_slot(now, slot, leader, None)
     }
