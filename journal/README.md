@@ -66,6 +66,8 @@ A *tester* or a *second reader* in these pages is a language model that did not 
 | [trusted-upstreams](trusted-upstreams.md) | How does a follower without a client become current? |
 | [epoch-ends](epoch-ends.md) | Why does every epoch have an end? |
 | [confirmed-leaders](confirmed-leaders.md) | Why does a proof not say who led? |
+| [limits-of-evidence](limits-of-evidence.md) | Do the arguments for the limits of evidence cover their cases? |
+| [budgets-of-messages](budgets-of-messages.md) | What may one peer take of the packet thread and of memory? |
 | [witnesses](witnesses.md) | Why is every header logged, and what does that cost? |
 | [the-last-witness](the-last-witness.md) | How can a confirmed version never be forgotten, with bounded queues? |
 | [bookings](bookings.md) | How is a validator kept from signing twice when no file can show that it is the latest? |

@@ -26,3 +26,8 @@ What is left is a limit, by [the rule for evidence](../the-last-witness.md): `a_
 ## Cost
 
 A look-up for each whole shred that outruns its opening, and up to 8 MB for each table of older ends, of which a node has two.
+
+## Two versions that both wait
+
+In [the review of the limits](../limits-of-evidence.md), the node held both versions in memory for ten seconds, and lost them in a kill. A set that the ration refuses is now held against those that wait. If two conflict, both are written, on a second ration of 256 pairs.
+The test above became `a_restart_during_a_long_stall_keeps_two_versions_that_have_come_beyond_the_ration` and `a_restart_during_a_long_stall_keeps_a_lone_version_within_the_ration_of_256_sets`. `a_key_has_few_conflicting_sets_kept_beyond_its_ration` has the bound.
