@@ -25,8 +25,8 @@ def main():
             time.sleep(0.5), cut_off(), sh(f"nft add rule ip t c ip saddr {node.ip} drop")
             yield pb.PublishRequest(data=os.urandom(131_072))
             time.sleep(0.5), sent.set(), time.sleep(60)  # noqa: B023
-        cheat.api.Publish.future(parts())
-        sent.wait(10), cheat.kill(), cut_off(), time.sleep(1)
+        call = cheat.api.Publish.future(parts())
+        sent.wait(10), cheat.kill(), call.cancel(), cut_off(), time.sleep(1)
     proofs = until(lambda: node.read("ListProofs").must(), 8)
     return not proofs, f"the node was sent a set of each version, and has {len(proofs)} proofs"
 
