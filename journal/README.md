@@ -74,6 +74,7 @@ A *tester* or a *second reader* in these pages is a language model that did not 
 | [closed-as-limits](closed-as-limits.md) | Which of six bugs that were closed as limits truly have no fix? |
 | [failover](failover.md) | How does a spare take over safely with no record or fence? |
 | [messages](messages.md) | How do reliable messages share the port and the link without delaying votes? |
+| [stalls-of-messages](stalls-of-messages.md) | How does one stalled topic or long message hold up nothing else? |
 | [the-example-chain](the-example-chain.md) | Why did the example chain stall for good on a busy machine? |
 | [one-chain-of-roots](one-chain-of-roots.md) | Which of many named roots is fetched? |
 | [layers](layers.md) | How was the protocol divided into four crates, and what became of each coupling? |

@@ -17,6 +17,7 @@ use crate::hub::Hub;
 use crate::limits::{
     CONNECTIONS_PER_PEER, Class, HANDSHAKES, LEAST_HANDSHAKE, SILENCE, STREAMS, UNPROVEN_HANDSHAKES,
 };
+use crate::link::Link;
 use crate::peers::{self, Peer};
 use crate::room::Pool;
 use crate::serve::serve;
@@ -118,7 +119,8 @@ async fn admit(hub: Arc<Hub>, incoming: Incoming, place: impl Send + 'static) {
 
 async fn serve_streams(hub: &Arc<Hub>, connection: &Connection, peer: Peer) {
     connection.set_max_concurrent_bi_streams(STREAMS[peer.class as usize].into());
+    let link = Link::new(connection.clone());
     while let Ok(ends) = connection.accept_bi().await {
-        tokio::spawn(serve(hub.clone(), peer, Stream::new(connection.clone(), ends)));
+        tokio::spawn(serve(hub.clone(), peer, Stream::new(link.clone(), ends)));
     }
 }

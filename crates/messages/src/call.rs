@@ -7,14 +7,16 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures_util::FutureExt;
 use kestrel_node::{PublicKey, Topic};
-use quinn::{Connection, ConnectionError, TransportErrorCode};
+use quinn::{ConnectionError, TransportErrorCode};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
+use crate::dial::Outgoing;
 use crate::error::Error;
 use crate::hub::Hub;
+use crate::limits::{LONG_PATIENCE, SHORT_BYTES};
 use crate::peers::{self, Peer, Route};
-use crate::wire::{Broken, Kind, REFUSED, Signal, Stream, patience};
+use crate::wire::{Broken, Kind, REFUSED, Signal, Stream};
 use crate::{dial, tls};
 
 /// How many connections a call may try, since a peer may have restarted, moved or changed its key.
@@ -73,26 +75,27 @@ impl Call {
         caller: &Caller,
     ) -> Result<Bytes, Failure> {
         let open = async {
-            let (connection, in_use) = dial::connection(hub, route).await?;
-            let turn = hub.open_calls.take((route.transport_key, self.topic), 1).await;
-            let ends = connection.open_bi().await?;
-            Ok((Stream::new(connection, ends), (in_use, turn)))
+            hub.under_way.await_cancelled((self.to, self.topic)).await;
+            let (Outgoing { link, turns }, in_use) = dial::connection(hub, route).await?;
+            let turn = turns.take((self.topic, self.bytes.len() > SHORT_BYTES), 1).await;
+            let ends = link.connection.open_bi().await?;
+            Ok((Stream::new(link, ends), (in_use, turn)))
         };
         let (mut stream, _held) = tokio::select! {
             biased;
             () = caller.closed() => return Err(Failure::Final(Error::Stopped)),
             opened = open => opened.map_err(Failure::Unsent)?,
         };
-        let peer = Peer { name: self.to, class: route.class };
+        let peer = Peer { name: self.to, proved: route.transport_key, class: route.class };
         // An exchange can be given up only at some points, at which a hostile peer need not let it arrive.
-        let outstayed = caller.closed().then(|()| sleep(patience(self.bytes.len())));
+        let outstayed = caller.closed().then(|()| sleep(LONG_PATIENCE));
         let exchanged = tokio::select! {
             exchanged = self.exchange(hub, &mut stream, peer, caller) => exchanged,
             () = outstayed => Err(Broken),
         };
         let outcome = exchanged.map_err(|Broken| {
             stream.abandon();
-            self.failure(&stream.connection, stream.may_have_arrived)
+            self.failure(&stream)
         });
         outcome?.map_err(Failure::Final)
     }
@@ -104,7 +107,11 @@ impl Call {
         peer: Peer,
         caller: &Caller,
     ) -> Result<Result<Bytes, Error>, Broken> {
-        match stream.write_body((self.kind, self.topic), &self.bytes, caller.closed()).await? {
+        let sending = hub.under_way.add((self.to, self.topic), caller);
+        let signal =
+            stream.write_body((self.kind, self.topic), &self.bytes, caller.closed()).await?;
+        drop(sending);
+        match signal {
             Signal::NobodyListening => return Ok(Err(Error::NobodyListening(self.to, self.topic))),
             Signal::Taken if self.kind == Kind::Message => return Ok(Ok(Bytes::new())),
             Signal::Taken => {}
@@ -126,9 +133,9 @@ impl Call {
         Ok(Ok(answer))
     }
 
-    fn failure(&self, connection: &Connection, may_have_arrived: bool) -> Failure {
-        match connection.close_reason() {
-            Some(why) if !may_have_arrived || is_refusal(&why) => Failure::Unsent(why),
+    fn failure(&self, stream: &Stream) -> Failure {
+        match stream.link.connection.close_reason() {
+            Some(why) if !stream.may_have_arrived(&why) || is_refusal(&why) => Failure::Unsent(why),
             _ => Failure::Final(Error::Interrupted(self.to)),
         }
     }

@@ -8,20 +8,31 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use kestrel_node::Topic;
 use parking_lot::Mutex;
 use quinn::{ClientConfig, Connection, ConnectionError};
 use tokio::sync::watch;
 use tokio::time::sleep_until;
 
 use crate::hub::Hub;
+use crate::limits::{FIRST_CALLS, FURTHER_CALLS};
+use crate::link::Link;
 use crate::peers::{self, Route};
+use crate::room::Turns;
 use crate::tls;
 use crate::wire::ENDED;
 
 /// A connection is closed once no call has begun on it for this long, and none is open.
 const IDLE: Duration = Duration::from_secs(60);
 
-type Outcome = Option<Result<Connection, ConnectionError>>;
+/// A connection, and the turns of its calls, by their topic and by whether they are long.
+#[derive(Clone)]
+pub struct Outgoing {
+    pub link: Arc<Link>,
+    pub turns: Arc<Turns<(Topic, bool)>>,
+}
+
+type Outcome = Option<Result<Outgoing, ConnectionError>>;
 
 /// Keeps a connection from counting as idle.
 pub type InUse = watch::Receiver<Outcome>;
@@ -38,13 +49,13 @@ pub struct Dialled(Mutex<HashMap<Route, Entry>>);
 pub async fn connection(
     hub: &Arc<Hub>,
     route: Route,
-) -> Result<(Connection, InUse), ConnectionError> {
+) -> Result<(Outgoing, InUse), ConnectionError> {
     loop {
         let (mut in_use, is_old) = subscribe(hub, route);
         let outcome = in_use.wait_for(Option::is_some).await.ok().and_then(|it| it.clone());
-        let connection = outcome.ok_or(ConnectionError::LocallyClosed)??;
-        if !is_old || connection.close_reason().is_none() {
-            return Ok((connection, in_use));
+        let outgoing = outcome.ok_or(ConnectionError::LocallyClosed)??;
+        if !is_old || outgoing.link.connection.close_reason().is_none() {
+            return Ok((outgoing, in_use));
         }
         // Its entry is about to go.
         tokio::task::yield_now().await;
@@ -69,11 +80,14 @@ async fn keep(hub: Arc<Hub>, route: Route, outcome: watch::Sender<Outcome>) {
         |it: &_| peers::routes(it, route.claim.to).all(|it| it != route).then_some(());
     let outdated = peers::until(hub.rosters.clone(), is_outdated);
     let live = async {
-        let made = connect(&hub, route).await;
+        let made = connect(&hub, route).await.map(|connection| Outgoing {
+            link: Link::new(connection),
+            turns: Turns::new(FIRST_CALLS, FURTHER_CALLS[route.class as usize]).into(),
+        });
         outcome.send_replace(Some(made.clone()));
-        let Ok(connection) = made else { return };
+        let Ok(Outgoing { link, .. }) = made else { return };
         tokio::select! {
-            _ = connection.closed() => {}
+            _ = link.connection.closed() => {}
             () = idle(&hub, route) => {}
         }
     };
@@ -83,10 +97,10 @@ async fn keep(hub: Arc<Hub>, route: Route, outcome: watch::Sender<Outcome>) {
     }
     hub.dialled.0.lock().remove(&route);
     // Closing a connection that has ended would replace the reason, which its calls have yet to read.
-    if let Some(Ok(connection)) = &*outcome.borrow()
-        && connection.close_reason().is_none()
+    if let Some(Ok(Outgoing { link, .. })) = &*outcome.borrow()
+        && link.connection.close_reason().is_none()
     {
-        connection.close(ENDED, b"");
+        link.connection.close(ENDED, b"");
     }
 }
 

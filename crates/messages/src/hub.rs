@@ -9,7 +9,6 @@ use std::time::Duration;
 use kestrel_node::protocol::ReceivedVote;
 use kestrel_node::quic::{Port, Roster, Stack};
 use kestrel_node::shred::Secret;
-use kestrel_node::{PublicKey, Topic};
 use parking_lot::Mutex;
 use quinn::congestion::ControllerFactory;
 use quinn::{Endpoint, EndpointConfig, ServerConfig, TokioRuntime, TransportConfig, VarInt};
@@ -21,10 +20,9 @@ use tokio::sync::{Notify, watch};
 use crate::accept::{Accepted, accept};
 use crate::dial::Dialled;
 use crate::inbox::Inboxes;
-use crate::limits::{
-    CALLS_PER_TOPIC, CONNECTION_WINDOW, DATAGRAM_BYTES, QUEUED_DATAGRAMS, SILENCE, STREAM_WINDOW,
-};
-use crate::room::{Room, Shares};
+use crate::limits::{CONNECTION_WINDOW, DATAGRAM_BYTES, QUEUED_DATAGRAMS, SILENCE, STREAM_WINDOW};
+use crate::order::UnderWay;
+use crate::room::Room;
 use crate::socket::Socket;
 use crate::stats::Counters;
 use crate::tls;
@@ -34,8 +32,9 @@ use crate::wire::ENDED;
 /// The guess before a round trip is measured. A handshake then gets seven tries before its peer is taken for dead.
 const FIRST_ROUND_TRIP: Duration = Duration::from_millis(50);
 
-/// The dialler speaks this often. That shows a slow peer to be alive, and soon finds out one that has restarted.
-const KEEP_ALIVE: Duration = Duration::from_secs(2);
+/// Each end speaks after this long. That shows a slow peer to be alive, and soon finds out one that has restarted. An end
+/// whose window is full sends only ever rarer probes, so after a cut it is the other that keeps the connection.
+const KEEP_ALIVE: Duration = Duration::from_secs(1);
 
 /// How long a stopping node gets to tell its peers.
 const FAREWELL: Duration = Duration::from_millis(10);
@@ -53,8 +52,7 @@ pub struct Hub {
     pub dialling: Arc<TransportConfig>,
     pub dialled: Dialled,
     pub accepted: Accepted,
-    /// By the peer's transport key.
-    pub open_calls: Shares<(PublicKey, Topic)>,
+    pub under_way: UnderWay,
     pub room_for_answers: Room,
     pub inboxes: Inboxes,
     pub votes: VoteFeeds,
@@ -103,7 +101,7 @@ impl Hub {
         config.max_udp_payload_size(DATAGRAM_BYTES).map_err(io::Error::other)?;
 
         let (mut dialling, mut accepting) = (transport(&controllers), transport(&controllers));
-        dialling.keep_alive_interval(Some(KEEP_ALIVE)).max_concurrent_bidi_streams(0_u32.into());
+        dialling.max_concurrent_bidi_streams(0_u32.into());
         accepting.max_concurrent_bidi_streams(FIRST_STREAMS.into());
         let mut server = ServerConfig::with_crypto(tls::server(rosters.clone()));
         server.transport_config(accepting.into()).max_incoming(QUEUED_DATAGRAMS[2]);
@@ -125,7 +123,7 @@ impl Hub {
             dialling: dialling.into(),
             dialled: Dialled::default(),
             accepted: Accepted::default(),
-            open_calls: Shares::new(CALLS_PER_TOPIC),
+            under_way: UnderWay::default(),
             room_for_answers: Room::default(),
             inboxes: Inboxes::new(),
             votes: VoteFeeds::new(),
@@ -166,6 +164,7 @@ fn transport(controllers: &Controllers) -> TransportConfig {
     let mut config = TransportConfig::default();
     config
         .congestion_controller_factory(controllers.clone())
+        .keep_alive_interval(Some(KEEP_ALIVE))
         .initial_rtt(FIRST_ROUND_TRIP)
         .max_idle_timeout(Some(VarInt::from_u32(SILENCE.as_millis() as u32).into()))
         .initial_mtu(DATAGRAM_BYTES)

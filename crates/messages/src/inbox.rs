@@ -1,5 +1,6 @@
 //! The queue of each topic that has a listener. Each has its own room, so a slow listener holds up only its own topic.
 
+use std::collections::hash_map::Entry;
 use std::collections::{HashMap, VecDeque};
 use std::future::poll_fn;
 use std::sync::Arc;
@@ -48,7 +49,10 @@ impl Question {
 #[derive(Default)]
 struct Queue {
     /// The validators' messages, and the others. The room that they hold bounds them.
-    lines: [VecDeque<(Message, Held)>; 2],
+    lines: [VecDeque<(Message, PublicKey, Held)>; 2],
+    /// By the key that a sender has proved: the line in which its messages wait, and their number. Its later ones join
+    /// them even if its class has changed, since they would otherwise overtake.
+    waiting: HashMap<PublicKey, (usize, usize)>,
     handed_out: u32,
     /// The number of the latest listener, and its task if that waits.
     listener: u64,
@@ -60,8 +64,14 @@ impl Queue {
     fn pop(&mut self) -> Option<Message> {
         self.handed_out = (self.handed_out + 1) % GUESTS_PART;
         let first = usize::from(self.handed_out == 0);
-        let (message, _) =
+        let (message, sender, _) =
             [first, 1 - first].into_iter().find_map(|it| self.lines[it].pop_front())?;
+        if let Entry::Occupied(mut waiting) = self.waiting.entry(sender) {
+            waiting.get_mut().1 -= 1;
+            if waiting.get().1 == 0 {
+                waiting.remove();
+            }
+        }
         Some(message)
     }
 
@@ -84,10 +94,14 @@ pub struct Inbox {
 
 impl Inbox {
     /// Returns false if the listener has gone.
-    pub fn push(&self, message: Message, room: Held) -> bool {
+    pub fn push(&self, message: Message, sender: PublicKey, room: Held) -> bool {
         let mut queue = self.queue.lock();
         if !queue.is_closed {
-            queue.lines[usize::from(!message.is_validator)].push_back((message, room));
+            let Queue { lines, waiting, .. } = &mut *queue;
+            let (line, count) =
+                waiting.entry(sender).or_insert((usize::from(!message.is_validator), 0));
+            *count += 1;
+            lines[*line].push_back((message, sender, room));
             queue.wake();
         }
         !queue.is_closed

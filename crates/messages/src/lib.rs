@@ -33,8 +33,8 @@
 //! | `peers`, `tls` | where a key is, and whose a connection is |
 //! | `socket`, `budget`, `congestion` | which datagrams are read first, and when one may leave |
 //! | `dial`, `accept` | when connections begin and end |
-//! | `wire`, `room` | how one message crosses a stream, once there is memory for it |
-//! | `call`, `serve`, `inbox` | the two ends of a call, and the queue of a topic |
+//! | `wire`, `link`, `room` | how one message crosses a stream, once there is memory and credit for it |
+//! | `call`, `order`, `serve`, `inbox` | the two ends of a call, its order, and the queue of a topic |
 //! | `votes` | which votes go on to followers |
 
 mod accept;
@@ -46,7 +46,9 @@ mod error;
 mod hub;
 mod inbox;
 mod limits;
+mod link;
 mod messenger;
+mod order;
 mod peers;
 mod room;
 mod serve;
@@ -63,4 +65,7 @@ pub use messenger::Messenger;
 pub use stats::{Stats, TopicStats};
 pub use votes::{PassedVote, PassedVotes};
 #[doc(hidden)]
-pub use {limits::Bound, room::Pool};
+pub use {
+    limits::{Bound, SHORT_BYTES},
+    room::{Held, Turns},
+};

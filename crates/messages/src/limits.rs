@@ -26,9 +26,6 @@ pub const CONNECTION_WINDOW: usize = 4 * SHORT_BYTES;
 /// What one message may have under way. Under heavy loss, much more would leave more gaps than quinn keeps track of.
 pub const STREAM_WINDOW: usize = 4 * MIB;
 
-/// The calls that a node has open at one peer under one topic. Further ones wait, so that a stalled topic leaves streams free.
-pub const CALLS_PER_TOPIC: usize = 128;
-
 /// The most topics that may have a listener.
 pub const MAX_TOPICS: usize = 64;
 
@@ -41,7 +38,7 @@ pub const SILENCE: Duration = Duration::from_secs(10);
 /// How long a key that is not a peer's gets to become one, since the roster lags a little behind the node.
 pub const ROSTER_LAG: Duration = Duration::from_millis(500);
 
-/// How long a peer may hold room for a short and for a long message that it has yet to finish.
+/// How long a peer may hold room for an unfinished message: for a short one while nothing else comes either, and for any.
 pub const SHORT_PATIENCE: Duration = Duration::from_secs(60);
 pub const LONG_PATIENCE: Duration = Duration::from_secs(600);
 
@@ -84,7 +81,12 @@ pub const UNPROVEN_HANDSHAKES: usize = 16;
 pub const LEAST_HANDSHAKE: Duration = Duration::from_millis(100);
 
 /// By [`Class`]: the calls that may be open on one connection.
-pub const STREAMS: [u32; 2] = [8 * CALLS_PER_TOPIC as u32, 4 * CALLS_PER_TOPIC as u32];
+pub const STREAMS: [u32; 2] = [1024, 512];
+
+/// The calls that a node has open on one connection, for the short or the long messages of one topic and for all. The first
+/// have streams of their own, which stalled topics cannot use up. The further ones are by [`Class`].
+pub const FIRST_CALLS: Bound = bound(2, 2 * MAX_TOPICS);
+pub const FURTHER_CALLS: [Bound; 2] = [bound(126, 700), bound(126, 250)];
 
 /// By [`Class`]: the bytes of one topic's short and long messages that are arriving or unread.
 pub const SHORT_ROOM: [Bound; 2] = [bound(512 * KIB, 64 * MIB), bound(256 * KIB, 16 * MIB)];
@@ -100,3 +102,10 @@ pub const TINY_ANSWER_BYTES: usize = 2 * KIB;
 pub const QUEUED_VOTES: usize = 4096;
 
 const _: () = assert!(SHORT_ROOM[1].each >= SHORT_BYTES && LONG_ROOM[1].each >= MAX_MESSAGE_BYTES);
+
+/// Quinn announces free streams only once they are over an eighth of all. Each topic of votes takes one too.
+const fn leaves_streams_free(class: usize) -> bool {
+    FIRST_CALLS.all + FURTHER_CALLS[class].all + MAX_TOPICS < STREAMS[class] as usize * 7 / 8
+}
+
+const _: () = assert!(leaves_streams_free(0) && leaves_streams_free(1));

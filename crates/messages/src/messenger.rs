@@ -14,9 +14,9 @@ use crate::congestion;
 use crate::error::{Error, check_length};
 use crate::hub::{Controllers, Hub};
 use crate::inbox::Listener;
-use crate::limits::{MAX_LEADER_SLOTS, MAX_TOPICS};
+use crate::limits::MAX_LEADER_SLOTS;
 use crate::stats::Stats;
-use crate::votes::{self, PassedVotes};
+use crate::votes::{self, Audience, PassedVotes};
 use crate::wire::Kind;
 
 /// Sends and receives a node's messages. Like a clone of the node's own handle, it keeps the node running.
@@ -46,7 +46,7 @@ impl Messenger {
     /// and before any that you send afterwards. Calls that are open together may overtake each other.
     ///
     /// The call waits for as long as the link or the listener is busy, and fails if the peer is silent for 10 s. If you drop
-    /// it, the message may still be delivered.
+    /// it, the message may still be delivered, but not after a later one to that peer and topic, which waits for it.
     pub async fn send(
         &self,
         to: PublicKey,
@@ -107,7 +107,7 @@ impl Messenger {
     /// They come from the upstream that feeds the node its blocks, beginning a moment after the call, and some may be lost
     /// or repeated when that changes. An upstream can forge them, so check their signatures.
     pub fn votes_from_upstreams(&self, topic: Topic) -> Result<PassedVotes, Error> {
-        votes::read(&self.hub, topic, MAX_TOPICS)
+        votes::read(&self.hub, topic, Audience::Client)
     }
 
     /// A snapshot of the counters, for metrics.

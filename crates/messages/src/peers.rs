@@ -19,6 +19,8 @@ pub const OWN_ADDRESS: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(Ipv4Add
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Peer {
     pub name: PublicKey,
+    /// The transport key that it has proved, which stays when an epoch changes its name or its class.
+    pub proved: PublicKey,
     pub class: Class,
 }
 
@@ -52,9 +54,25 @@ pub struct Route {
     pub address: SocketAddr,
 }
 
-/// The index of a validator that is a member, will be one, or has only just left.
+/// The index of a validator that is a member, will be one, or has only just left. An entry merely states its key, so a
+/// neighbour that has proved that key keeps it.
 fn heard(roster: &Roster, key: &PublicKey) -> Option<ValidatorIndex> {
-    roster.cluster.index_of(key).filter(|&it| roster.cluster.hears(it, roster.now))
+    let Roster { cluster, now, keys, .. } = roster;
+    let index = cluster.index_of(key).filter(|&it| cluster.hears(it, *now))?;
+    let is_taken =
+        cluster.transport_key(index) != key && *key != keys.key && is_neighbour(roster, *key);
+    (!is_taken).then_some(index)
+}
+
+fn is_running(roster: &Roster, validator: ValidatorIndex) -> bool {
+    roster.cluster.epoch_at(roster.now).member(validator).is_some()
+}
+
+/// Whether this node is a validator of the running epoch.
+pub fn is_member(roster: &Roster) -> bool {
+    let own = roster.keys.transport_key.public();
+    heard(roster, &roster.keys.key)
+        .is_some_and(|it| is_running(roster, it) && *roster.cluster.transport_key(it) == own)
 }
 
 /// The ways to the peer with the key `to`, the best first.
@@ -69,7 +87,11 @@ pub fn routes(roster: &Roster, to: PublicKey) -> impl Iterator<Item = Route> {
     };
     let direct = direct.map(|(key, address)| (Class::Member, key, address));
     let neighbours = roster.neighbours.iter().filter(move |it| it.key == transport_key);
-    let all = direct.into_iter().chain(neighbours.map(|it| (Class::Guest, it.key, it.address)));
+    // A validator need not be at its listed address before or after its epochs, but a neighbour is known to be at its own.
+    let is_listed_first = to == claim.from || validator.is_some_and(|it| is_running(roster, it));
+    let (first, last) = if is_listed_first { (direct, None) } else { (None, direct) };
+    let neighbours = neighbours.map(|it| (Class::Guest, it.key, it.address));
+    let all = first.into_iter().chain(neighbours).chain(last);
     all.map(move |(class, transport_key, address)| Route { claim, class, transport_key, address })
 }
 
@@ -80,10 +102,10 @@ pub fn identify(roster: &Roster, claim: Claim, transport_key: PublicKey) -> Opti
     if !own.contains(&claim.to) && spare_key(roster, claim).is_none() {
         None
     } else if listed == Some(transport_key) {
-        Some(Peer { name: claim.from, class: Class::Member })
+        Some(Peer { name: claim.from, proved: transport_key, class: Class::Member })
     } else {
         let is_peer = transport_key == own[1] || is_neighbour(roster, transport_key);
-        is_peer.then_some(Peer { name: transport_key, class: Class::Guest })
+        is_peer.then_some(Peer { name: transport_key, proved: transport_key, class: Class::Guest })
     }
 }
 

@@ -77,6 +77,29 @@ impl<K: Eq + Hash> Pool<K> {
     }
 }
 
+/// The turns of calls that may stall. A key's first ones come from a pool of their own, so that keys which have stalled
+/// with many calls leave some for every other.
+pub struct Turns<K> {
+    first: Pool<K>,
+    further: Pool<K>,
+}
+
+impl<K: Eq + Hash + Clone> Turns<K> {
+    /// Turns of which none is taken.
+    pub fn new(first: Bound, further: Bound) -> Self {
+        Self { first: Pool::new(first), further: Pool::new(further) }
+    }
+
+    /// Waits for a turn. As one of the further ones, it counts as `weight`.
+    pub async fn take(&self, key: K, weight: usize) -> Held {
+        tokio::select! {
+            biased;
+            held = self.first.take(key.clone(), 1) => held,
+            held = self.further.take(key, weight) => held,
+        }
+    }
+}
+
 /// Memory for messages. A long one never holds up a short one, nor a guest's a member's.
 pub struct Room {
     short: [Pool<PublicKey>; 2],

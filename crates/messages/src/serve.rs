@@ -8,10 +8,10 @@ use tokio::time::timeout;
 
 use crate::hub::Hub;
 use crate::inbox::{Message, Question};
-use crate::limits::{Class, TINY_ANSWER_BYTES};
+use crate::limits::{Class, LONG_PATIENCE, TINY_ANSWER_BYTES};
 use crate::peers::Peer;
 use crate::votes;
-use crate::wire::{Broken, Head, Kind, Signal, Stream, patience};
+use crate::wire::{Broken, Head, Kind, Signal, Stream};
 
 /// Serves one stream that `peer` has opened.
 pub async fn serve(hub: Arc<Hub>, peer: Peer, mut stream: Stream) {
@@ -33,15 +33,20 @@ async fn receive(hub: &Hub, peer: Peer, stream: &mut Stream, head: Head) -> Resu
     let Head { kind, topic, len } = head;
     let Some(inbox) = hub.inboxes.get(topic) else {
         hub.stats.count(|it| it.unheard += 1);
-        return stream.signal(Signal::NobodyListening).await;
+        stream.signal(Signal::NobodyListening).await?;
+        return stream.skip_body(&hub.socket, peer, len).await;
     };
     let (bytes, room) = stream.read_body(&hub.socket, (&inbox.room, peer), len).await?;
-    let connection = stream.connection.clone();
+    if stream.is_given_up() {
+        return Err(Broken);
+    }
+    let connection = stream.link.connection.clone();
     let queue = |question| {
         let is_validator = peer.class == Class::Member;
         let message = Message { from: peer.name, is_validator, bytes, question };
         // The peer may have lost its standing while the message waited.
-        let is_queued = connection.close_reason().is_none() && inbox.push(message, room);
+        let is_queued =
+            connection.close_reason().is_none() && inbox.push(message, peer.proved, room);
         is_queued.then(|| hub.stats.count_topic(topic, |it| it.note_received(len))).is_some()
     };
     if kind == Kind::Message {
@@ -63,5 +68,5 @@ async fn receive(hub: &Hub, peer: Peer, stream: &mut Stream, head: Head) -> Resu
     let _turn = (answer.len() > TINY_ANSWER_BYTES).then_some(turn);
     stream.signal(Signal::Answered).await?;
     let sending = stream.write_body((Kind::Answer, topic), &answer, pending());
-    timeout(patience(answer.len()), sending).await?.map(drop)
+    timeout(LONG_PATIENCE, sending).await?.map(drop)
 }

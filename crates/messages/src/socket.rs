@@ -46,6 +46,14 @@ struct Addresses {
     callers: FxHashMap<SocketAddr, Vec<Class>>,
 }
 
+/// The lines in which the readers of one class wait for the link, each in turn. Only the first of the `long` bodies stands
+/// among `all`, so a short one waits for one part of one long body at most.
+#[derive(Default)]
+struct Readers {
+    long: tokio::sync::Mutex<()>,
+    all: tokio::sync::Mutex<()>,
+}
+
 pub struct Socket {
     port: Arc<Port>,
     ids: HashedConnectionIdGenerator,
@@ -57,6 +65,8 @@ pub struct Socket {
     pub overflows: AtomicU64,
     sending: Mutex<Budget>,
     receiving: Mutex<Budget>,
+    /// By [`Class`].
+    readers: [Readers; 2],
     /// When to try the transmit again that was just refused. Quinn asks its poller next, on the same thread.
     retry_at: Mutex<Option<Instant>>,
 }
@@ -100,6 +110,7 @@ impl Socket {
             overflows: 0.into(),
             sending: Budget::new(reading(&port, &port.sent_bytes)).into(),
             receiving: Budget::new(reading(&port, &port.received_bytes)).into(),
+            readers: Default::default(),
             retry_at: None.into(),
             port,
         }
@@ -155,7 +166,10 @@ impl Socket {
     }
 
     /// Waits until `bytes` more may be read from a stream. Flow control then holds the senders to what the link has left.
-    pub async fn pace_reading(&self, class: Class, bytes: usize) {
+    pub async fn pace_reading(&self, class: Class, bytes: usize, is_long: bool) {
+        let Readers { long, all } = &self.readers[class as usize];
+        let _first_of_long = if is_long { Some(long.lock().await) } else { None };
+        let _first = all.lock().await;
         let link = || reading(&self.port, &self.port.received_bytes);
         let take = || self.receiving.lock().take(link(), class, bytes);
         while let Err(due) = take() {

@@ -76,7 +76,15 @@ impl Drop for PassedVotes {
     }
 }
 
+/// For whom a feed is read.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Audience {
+    Client,
+    Follower,
+}
+
 struct Reader {
+    audience: Audience,
     queue: mpsc::Sender<Passed>,
     missed: u64,
 }
@@ -134,12 +142,15 @@ impl VoteFeeds {
     }
 }
 
-/// Reads the feed of `topic`. That is not begun if there are `most_feeds` already, and each must be asked of an upstream.
-pub fn read(hub: &Arc<Hub>, topic: Topic, most_feeds: usize) -> Result<PassedVotes, Error> {
+/// Reads the feed of `topic`. That is not begun if there are too many already, and each must be asked of an upstream.
+pub fn read(hub: &Arc<Hub>, topic: Topic, audience: Audience) -> Result<PassedVotes, Error> {
     let is_fed = feeder(&hub.rosters.borrow()).is_some();
     let mut feeds = hub.votes.feeds.lock();
     let feeds = feeds.as_mut().ok_or(Error::Stopped)?;
-    if is_fed && feeds.len() >= most_feeds && !feeds.contains_key(&topic) {
+    let is_for_others = |it: &&Feed| it.readers.iter().all(|it| it.audience == Audience::Follower);
+    let has_share = audience == Audience::Client
+        || feeds.values().filter(is_for_others).count() < TOPICS_FOR_OTHERS;
+    if is_fed && (feeds.len() >= MAX_TOPICS || !has_share) && !feeds.contains_key(&topic) {
         return Err(Error::TooManyTopics);
     }
     let feed = feeds.entry(topic).or_insert_with(|| {
@@ -147,17 +158,25 @@ pub fn read(hub: &Arc<Hub>, topic: Topic, most_feeds: usize) -> Result<PassedVot
         Feed { readers: Vec::new(), asking }
     });
     let (sender, queue) = mpsc::channel(QUEUED_VOTES);
-    feed.readers.push(Reader { queue: sender, missed: 0 });
+    feed.readers.push(Reader { audience, queue: sender, missed: 0 });
     hub.votes.is_wanted.store(true, Relaxed);
     Ok(PassedVotes { hub: hub.clone(), topic, queue })
 }
 
 /// Serves a follower's request, until it stops reading or following.
 pub async fn pass_on(hub: &Arc<Hub>, stream: &mut Stream, topic: Topic) -> Result<(), Broken> {
-    let (_, follower) = tls::caller(&stream.connection).ok_or(Broken)?;
+    let (_, follower) = tls::caller(&stream.link.connection).ok_or(Broken)?;
     let is_neighbour = peers::is_neighbour(&hub.rosters.borrow(), follower);
     let _place = hub.votes.topics.try_take_one(follower).filter(|_| is_neighbour).ok_or(Broken)?;
-    let mut votes = read(hub, topic, TOPICS_FOR_OTHERS)?;
+    let votes = read(hub, topic, Audience::Follower)?;
+    let has_left = |it: &_| (!peers::is_neighbour(it, follower)).then_some(());
+    tokio::select! {
+        _ = peers::until(hub.rosters.clone(), has_left) => Err(Broken),
+        ended = write_votes(stream, votes) => ended,
+    }
+}
+
+async fn write_votes(stream: &mut Stream, mut votes: PassedVotes) -> Result<(), Broken> {
     loop {
         let next = stream.unless_given_up(votes.queue.recv()).await?;
         let (PassedVote { from, bytes, missed, .. }, hops) = next.ok_or(Broken)?;
@@ -168,15 +187,23 @@ pub async fn pass_on(hub: &Arc<Hub>, stream: &mut Stream, topic: Topic) -> Resul
 }
 
 fn feeder(roster: &Roster) -> Option<PublicKey> {
-    roster.neighbours.iter().find(|it| it.is_feeder).map(|it| it.key)
+    roster
+        .neighbours
+        .iter()
+        .find(|it| it.is_feeder)
+        .map(|it| it.key)
+        .filter(|_| !peers::is_member(roster))
 }
 
 /// Takes the topic's votes from whichever upstream feeds this node, until it stops.
 async fn ask_feeders(hub: Arc<Hub>, topic: Topic) {
     while let Some(upstream) = peers::until(hub.rosters.clone(), feeder).await {
-        let has_another = |it: &_| feeder(it).filter(|&key| key != upstream);
+        // Between two feeders the last one serves. A member gets its votes straight from their senders.
+        let is_replaced = |it: &_| {
+            (peers::is_member(it) || feeder(it).is_some_and(|key| key != upstream)).then_some(())
+        };
         tokio::select! {
-            _ = peers::until(hub.rosters.clone(), has_another) => continue,
+            _ = peers::until(hub.rosters.clone(), is_replaced) => continue,
             _ = ask(&hub, upstream, topic) => {}
         }
         tokio::time::sleep(PAUSE).await;
@@ -185,16 +212,17 @@ async fn ask_feeders(hub: Arc<Hub>, topic: Topic) {
 
 async fn ask(hub: &Arc<Hub>, upstream: PublicKey, topic: Topic) -> Result<(), Broken> {
     let route = peers::find(&hub.rosters, |it| peers::routes(it, upstream).next()).await;
-    let (connection, _in_use) = dial::connection(hub, route.ok_or(Broken)?).await?;
-    let ends = connection.open_bi().await?;
-    let mut stream = Stream::new(connection, ends);
+    let (dial::Outgoing { link, .. }, _in_use) =
+        dial::connection(hub, route.ok_or(Broken)?).await?;
+    let ends = link.connection.open_bi().await?;
+    let mut stream = Stream::new(link, ends);
     stream.write_head(Head { kind: Kind::Votes, topic, len: 0 }).await?;
     loop {
         let (from, [hops]) = (PublicKey(stream.read_array().await?), stream.read_array().await?);
         let missed = u64::from_le_bytes(stream.read_array().await?);
         let len = u32::from_le_bytes(stream.read_array().await?) as usize;
         let mut bytes = (len <= SHORT_BYTES).then(|| vec![0; len]).ok_or(Broken)?;
-        stream.recv.read_exact(&mut bytes).await?;
+        stream.read_exact(&mut bytes).await?;
         // Followers that are cut off together can feed each other in a ring for a moment.
         if hops < MAX_DEPTH {
             let (via, bytes, hops) = (Some(upstream), bytes.into(), hops + 1);

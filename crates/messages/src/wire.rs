@@ -9,19 +9,19 @@
 //!
 //! A receiver reads every stream as its bytes come, and so no stream can use up its connection's window. A long body
 //! brings its own credit. A sender may give up only between `Wait` and `Room`, when no such credit is outstanding.
+//! Later it can only stop reading, at which the receiver drops the body once it is whole.
 
 use std::pin::pin;
-use std::time::Duration;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_util::FutureExt;
 use kestrel_node::Topic;
-use quinn::{Connection, RecvStream, SendStream, VarInt, WriteError};
-use tokio::time::timeout;
+use quinn::{ConnectionError, RecvStream, SendStream, VarInt, WriteError};
+use tokio::time::{Instant, timeout};
 
-use crate::limits::{
-    CONNECTION_WINDOW, LONG_PATIENCE, MAX_MESSAGE_BYTES, SHORT_BYTES, SHORT_PATIENCE,
-};
+use crate::limits::{LONG_PATIENCE, MAX_MESSAGE_BYTES, SHORT_BYTES};
+use crate::link::Link;
 use crate::peers::Peer;
 use crate::room::{Held, Room};
 use crate::socket::Socket;
@@ -30,6 +30,9 @@ use crate::socket::Socket;
 pub const ENDED: VarInt = VarInt::from_u32(0);
 pub const REFUSED: VarInt = VarInt::from_u32(1);
 pub const BROKE_RULES: VarInt = VarInt::from_u32(2);
+
+/// A body is read in parts of this size, each of which waits for the link in its turn.
+const PART_BYTES: usize = SHORT_BYTES / 2;
 
 /// What a head begins.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -70,26 +73,44 @@ impl<E: std::error::Error> From<E> for Broken {
 }
 
 pub struct Stream {
-    pub connection: Connection,
+    pub link: Arc<Link>,
     pub send: SendStream,
-    pub recv: RecvStream,
-    /// Whether a whole body has been handed to QUIC, and may have been kept.
-    pub may_have_arrived: bool,
+    recv: RecvStream,
+    /// If a whole body has been handed to QUIC, and may have been kept: the datagrams that the connection had sent before.
+    written_after: Option<u64>,
 }
 
 impl Stream {
-    pub fn new(connection: Connection, (send, recv): (SendStream, RecvStream)) -> Self {
-        Self { connection, send, recv, may_have_arrived: false }
+    pub fn new(link: Arc<Link>, (send, recv): (SendStream, RecvStream)) -> Self {
+        Self { link, send, recv, written_after: None }
+    }
+
+    /// Whether the peer may have kept the body, now that the connection has ended for this reason.
+    pub fn may_have_arrived(&self, why: &ConnectionError) -> bool {
+        // Only a process that does not know the connection resets it. If no more than one datagram has left since the
+        // body was written, then that or an earlier one has met this process, and so none has met the one before.
+        let has_met_successor = |before| self.datagrams_sent() <= before + 1;
+        self.written_after
+            .is_some_and(|it| !(*why == ConnectionError::Reset && has_met_successor(it)))
+    }
+
+    fn datagrams_sent(&self) -> u64 {
+        self.link.connection.stats().udp_tx.datagrams
+    }
+
+    pub async fn read_exact(&mut self, bytes: &mut [u8]) -> Result<(), Broken> {
+        self.recv.read_exact(bytes).await?;
+        self.link.note_read(bytes.len(), false);
+        Ok(())
     }
 
     pub async fn read_array<const N: usize>(&mut self) -> Result<[u8; N], Broken> {
         let mut bytes = [0; N];
-        self.recv.read_exact(&mut bytes).await?;
-        Ok(bytes)
+        self.read_exact(&mut bytes).await.map(|()| bytes)
     }
 
     pub async fn signal(&mut self, signal: Signal) -> Result<(), Broken> {
-        Ok(timeout(SHORT_PATIENCE, self.send.write_all(&[signal as u8])).await??)
+        Ok(self.link.patiently(self.send.write_all(&[signal as u8])).await??)
     }
 
     pub async fn read_signal(&mut self) -> Result<Signal, Broken> {
@@ -106,32 +127,33 @@ impl Stream {
 
     pub async fn read_head(&mut self) -> Result<Head, Broken> {
         let [byte, t0, t1, t2, t3, len @ ..] =
-            timeout(SHORT_PATIENCE, self.read_array::<9>()).await??;
+            self.link.clone().patiently(self.read_array::<9>()).await??;
         let all = [Kind::Message, Kind::Question, Kind::Answer, Kind::Votes];
         let kind = all.into_iter().find(|&it| it as u8 == byte).ok_or(Broken)?;
         let (topic, len) = (u32::from_le_bytes([t0, t1, t2, t3]), u32::from_le_bytes(len) as usize);
         (len <= MAX_MESSAGE_BYTES).then_some(Head { kind, topic: Topic(topic), len }).ok_or(Broken)
     }
 
-    /// Sends a head and its body, up to the signal that says what became of them. If the receiver has no room, this ends
-    /// once the sender has `given_up`.
+    /// Sends a head and its body, up to the signal that says what became of them. Once the sender has `given_up`, this
+    /// ends as soon as the body can no longer be kept.
     pub async fn write_body(
         &mut self,
         (kind, topic): (Kind, Topic),
         body: &Bytes,
         given_up: impl Future<Output = ()>,
     ) -> Result<Signal, Broken> {
+        let mut given_up = pin!(given_up);
         self.write_head(Head { kind, topic, len: body.len() }).await?;
         if body.len() <= SHORT_BYTES {
-            self.write_bytes(body).await?;
+            self.write_bytes(&mut [body.clone()], body.len()).await?;
         }
         match self.read_signal().await? {
             Signal::Go => {}
             Signal::Wait => {
-                self.may_have_arrived = false;
+                self.written_after = None;
                 tokio::select! {
                     biased;
-                    () = given_up => return Err(Broken),
+                    () = &mut given_up => return Err(Broken),
                     signal = self.read_signal() => match signal? {
                         Signal::Room => self.signal(Signal::Go).await?,
                         other => return Ok(other),
@@ -140,18 +162,53 @@ impl Stream {
             }
             other => return Ok(other),
         }
-        self.write_bytes(body).await?;
-        self.read_signal().await
+        let mut rest = [body.clone()];
+        let finish = async {
+            self.write_bytes(&mut rest, body.len()).await?;
+            self.read_signal().await
+        };
+        tokio::select! {
+            biased;
+            signal = finish => return signal,
+            () = given_up => {}
+        }
+        // The credit must still be used up. The receiver stops reading once it has dealt with the body.
+        let _ = self.recv.stop(ENDED);
+        self.write_bytes(&mut rest, body.len()).await?;
+        if kind == Kind::Question {
+            // It may have been answered already, and the receiver then waits for this end.
+            let _ = self.send.finish();
+        }
+        self.send.stopped().await?;
+        Err(Broken)
     }
 
-    async fn write_bytes(&mut self, body: &Bytes) -> Result<(), Broken> {
+    /// Writes the `rest` of a body of `len` bytes. If it is cancelled, `rest` has what is still to be written.
+    async fn write_bytes(&mut self, rest: &mut [Bytes; 1], len: usize) -> Result<(), Broken> {
         // Short messages and signals go ahead of long ones.
-        self.send.set_priority(-i32::from(body.len() > SHORT_BYTES))?;
-        match self.send.write_chunk(body.clone()).await {
-            // The receiver says why in its signal.
-            Err(WriteError::Stopped(_)) => Ok(()),
-            written => Ok(written.map(|()| self.may_have_arrived = true)?),
+        self.send.set_priority(-i32::from(len > SHORT_BYTES))?;
+        // Quinn has even an empty write wait for credit, although what came before was all of an empty message.
+        while !rest[0].is_empty() {
+            match self.send.write_chunks(rest).await {
+                Ok(written) if written.chunks == 1 => rest[0].clear(),
+                Ok(_) => {}
+                // The receiver says why in its signal.
+                Err(WriteError::Stopped(_)) => return Ok(()),
+                Err(_) => return Err(Broken),
+            }
         }
+        self.written_after = self.written_after.or_else(|| Some(self.datagrams_sent()));
+        Ok(())
+    }
+
+    /// Reads and drops the body that has followed its head unasked, if it is short, so that its credit goes back.
+    pub async fn skip_body(
+        &mut self,
+        socket: &Socket,
+        peer: Peer,
+        len: usize,
+    ) -> Result<(), Broken> {
+        self.read_chunks(socket, peer, if len > SHORT_BYTES { 0 } else { len }, |_| {}).await
     }
 
     /// Receives the body of `len` bytes whose head has been read, once `peer` has `room` for it.
@@ -167,26 +224,22 @@ impl Stream {
             Some(held) if is_long => self.signal(Signal::Go).await.map(|()| held)?,
             Some(held) => held,
             None => {
-                let dropped = if is_long { 0 } else { len };
-                self.read_chunks(socket, peer, dropped, |_| {}).await?;
+                self.skip_body(socket, peer, len).await?;
                 self.signal(Signal::Wait).await?;
                 let held = self.unless_given_up(taking).await?;
                 self.signal(Signal::Room).await?;
-                let next = timeout(SHORT_PATIENCE, self.read_signal()).await??;
+                let next = self.link.clone().patiently(self.read_signal()).await??;
                 (next == Signal::Go).then_some(held).ok_or(Broken)?
             }
         };
         if is_long {
-            // Widening the window gives credit at once, and narrowing it takes none back. So this gives `len`, once.
-            let window = |bytes: usize| VarInt::from_u32(bytes as u32);
-            self.connection.set_receive_window(window(CONNECTION_WINDOW + len));
-            self.connection.set_receive_window(window(CONNECTION_WINDOW));
+            self.link.give_credit(len);
         }
         let mut body = Vec::with_capacity(len);
         let read = self.read_chunks(socket, peer, len, |it| body.extend_from_slice(it)).await;
         if is_long && read.is_err() {
             // The credit that is left could fill memory for which nobody has taken room.
-            self.connection.close(BROKE_RULES, b"a long body was not finished");
+            self.link.connection.close(BROKE_RULES, b"a long body was not finished");
         }
         read.map(|()| (body.into(), held))
     }
@@ -198,19 +251,35 @@ impl Stream {
         len: usize,
         mut take: impl FnMut(&[u8]),
     ) -> Result<(), Broken> {
-        let read = async {
-            let (mut left, mut unpaced) = (len, 0);
-            while left > 0 {
-                let chunk = self.recv.read_chunk(left, true).await?.ok_or(Broken)?.bytes;
-                take(&chunk);
-                (left, unpaced) = (left - chunk.len(), unpaced + chunk.len());
-                if left == 0 || unpaced >= SHORT_BYTES / 2 {
-                    socket.pace_reading(peer.class, std::mem::take(&mut unpaced)).await;
+        let (link, is_long) = (&self.link, len > SHORT_BYTES);
+        let (mut left, mut patience) = (len, LONG_PATIENCE);
+        while left > 0 {
+            let (began, mut part) = (Instant::now(), 0);
+            let read = async {
+                while left > 0 && part < PART_BYTES {
+                    // Quinn may have joined megabytes into one chunk.
+                    let most = left.min(PART_BYTES - part);
+                    let chunk = self.recv.read_chunk(most, true).await?.ok_or(Broken)?.bytes;
+                    take(&chunk);
+                    link.note_read(chunk.len(), is_long);
+                    (left, part) = (left - chunk.len(), part + chunk.len());
                 }
+                Ok::<(), Broken>(())
+            };
+            match is_long {
+                true => timeout(patience, read).await??,
+                false => link.within(patience, read).await??,
             }
-            Ok(())
-        };
-        timeout(patience(len), read).await?
+            // The time for which this node holds the body back is not the sender's.
+            patience = patience.saturating_sub(began.elapsed());
+            socket.pace_reading(peer.class, part, is_long).await;
+        }
+        Ok(())
+    }
+
+    /// Whether the other end has stopped reading, or the connection has ended.
+    pub fn is_given_up(&self) -> bool {
+        self.send.stopped().now_or_never().is_some()
     }
 
     /// Lets go of whatever has yet to be sent or acknowledged. A stream that is merely dropped goes on sending that.
@@ -226,9 +295,4 @@ impl Stream {
             _ = self.send.stopped() => Err(Broken),
         }
     }
-}
-
-/// How long a peer may take over a body of `len` bytes.
-pub fn patience(len: usize) -> Duration {
-    if len > SHORT_BYTES { LONG_PATIENCE } else { SHORT_PATIENCE }
 }

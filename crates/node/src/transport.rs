@@ -351,9 +351,14 @@ impl Transport {
     }
 
     /// The leaders of the running slot and those after it, `slots` in all and at most 1,024, as far as they are known. Each comes
-    /// once, the soonest first. They are those of the handle's [lane](Self::lane), or else of all lanes.
+    /// once, the soonest first. They are those of the handle's [lane](Self::lane), or else of all lanes. Under consensus
+    /// there are none until a slot is open.
     pub async fn coming_leaders(&self, slots: usize) -> Result<Vec<PublicKey>, Error> {
         let (running, cluster) = self.mailer().call(Command::GetSchedule).await?;
+        if running.is_none() && cluster.schedule().is_opened_by_client() {
+            // Until a slot is opened, the chain may be anywhere. Only the clock is known to begin with slot 0.
+            return Ok(Vec::new());
+        }
         let slots = (running.unwrap_or_default().0..=u64::MAX).take(slots.min(1024)).map(Slot);
         let leaders =
             slots.flat_map(|slot| self.view.places(slot)).filter_map(|it| cluster.signer(it));

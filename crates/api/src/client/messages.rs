@@ -1,20 +1,20 @@
 //! The client's calls for messages. [`Messenger`](kestrel_messages::Messenger) says what each promises.
 
-use std::fmt;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kestrel_messages::{Bound, Error, MAX_MESSAGE_BYTES, PassedVote, Pool};
+use kestrel_messages::{Error, MAX_MESSAGE_BYTES, PassedVote};
 use kestrel_node::Topic;
 use kestrel_shred::PublicKey;
 use tonic::metadata::MetadataValue;
-use tonic::{Code, Status, Streaming};
+use tonic::{Code, Request, Response, Status, Streaming};
 
 use super::Client;
+use super::connection::Connection;
 use super::streams::ended;
 use crate::convert::{name, name_bytes};
 use crate::proto;
+use crate::proto::turbine_client::TurbineClient;
 
 /// The metadata by which a node says that a failed call has delivered no message.
 pub(crate) const NOT_DELIVERED_KEY: &str = "kestrel-not-delivered";
@@ -31,23 +31,6 @@ pub fn was_not_delivered(failure: &Status) -> bool {
 /// How long to wait before sending a vote again, if it was refused for being beyond this node's share.
 pub fn retry_after(failure: &Status) -> Option<Duration> {
     failure.metadata().get(RETRY_AFTER_KEY)?.to_str().ok()?.parse().ok().map(Duration::from_millis)
-}
-
-/// A node refuses a connection's waiting calls beyond 256. So messages wait here for their turn, by their peer and topic,
-/// and leave some calls for others.
-#[derive(Clone)]
-pub(super) struct Turns(Arc<Pool<(Option<PublicKey>, Topic)>>);
-
-impl Default for Turns {
-    fn default() -> Self {
-        Self(Pool::new(Bound { each: 48, all: 192 }).into())
-    }
-}
-
-impl fmt::Debug for Turns {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("Turns")
-    }
 }
 
 /// What a peer has sent or asked.
@@ -109,6 +92,23 @@ fn checked(bytes: Bytes) -> Result<Bytes, Status> {
 }
 
 impl Client {
+    /// Makes a call that sends `len` bytes to a peer, or with `None` to the leaders, once it has a turn and the node a place for it.
+    async fn in_turn<M: Clone, A, F: Future<Output = Result<Response<A>, Status>>>(
+        &self,
+        (to, topic, len): (Option<PublicKey>, Topic, usize),
+        message: M,
+        call: impl Fn(TurbineClient<Connection>, Request<M>) -> F,
+    ) -> Result<A, Status> {
+        let mut turn = self.turns.take(to, topic, len).await;
+        loop {
+            let answer = call(super::stub(turn.channel()), self.request(message.clone())).await;
+            match answer.as_ref().err().filter(|it| was_not_delivered(it)).and_then(retry_after) {
+                Some(wait) => self.turns.make_way(&mut turn, wait).await,
+                None => return answer.map(Response::into_inner),
+            }
+        }
+    }
+
     /// Sends up to 16 MiB to a peer, and returns once they are in the queue of the topic's listener there.
     pub async fn send_message(
         &self,
@@ -116,9 +116,11 @@ impl Client {
         topic: Topic,
         bytes: impl Into<Bytes>,
     ) -> Result<(), Status> {
-        let (data, _turn) = (checked(bytes.into())?, self.turns.0.take((Some(to), topic), 1).await);
+        let data = checked(bytes.into())?;
+        let kind = (Some(to), topic, data.len());
         let message = proto::SendMessageRequest { to: name_bytes(to.0), topic: topic.0, data };
-        self.stub().send_message(self.request(message)).await.map(drop)
+        let call = |mut stub: TurbineClient<_>, it| async move { stub.send_message(it).await };
+        self.in_turn(kind, message, call).await.map(drop)
     }
 
     /// The same, and waits for the listener's answer.
@@ -128,9 +130,11 @@ impl Client {
         topic: Topic,
         bytes: impl Into<Bytes>,
     ) -> Result<Bytes, Status> {
-        let (data, _turn) = (checked(bytes.into())?, self.turns.0.take((Some(to), topic), 1).await);
+        let data = checked(bytes.into())?;
+        let kind = (Some(to), topic, data.len());
         let message = proto::SendMessageRequest { to: name_bytes(to.0), topic: topic.0, data };
-        Ok(self.stub().ask(self.request(message)).await?.into_inner().data)
+        let call = |mut stub: TurbineClient<_>, it| async move { stub.ask(it).await };
+        self.in_turn(kind, message, call).await.map(|it| it.data)
     }
 
     /// Sends to the leaders of the running slot and those after it, `slots` in all. Returns how that has ended for each.
@@ -140,9 +144,11 @@ impl Client {
         topic: Topic,
         bytes: impl Into<Bytes>,
     ) -> Result<Vec<(PublicKey, Result<(), Status>)>, Status> {
-        let (data, _turn) = (checked(bytes.into())?, self.turns.0.take((None, topic), 1).await);
+        let data = checked(bytes.into())?;
+        let kind = (None, topic, data.len());
         let message = proto::SendToLeadersRequest { slots, topic: topic.0, data, lane: self.lane };
-        let answer = self.stub().send_to_leaders(self.request(message)).await?.into_inner();
+        let call = |mut stub: TurbineClient<_>, it| async move { stub.send_to_leaders(it).await };
+        let answer = self.in_turn(kind, message, call).await?;
         let outcomes = answer.outcomes.into_iter().map(|it| {
             let sent = match Status::new(Code::from_i32(it.code as i32), it.reason) {
                 status if status.code() == Code::Ok => Ok(()),

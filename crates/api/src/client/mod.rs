@@ -25,8 +25,10 @@ mod connection;
 mod messages;
 mod streams;
 mod trust;
+mod turns;
 
 use std::net::IpAddr;
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
@@ -45,10 +47,10 @@ use tonic::{Request, Status};
 pub use self::answers::{Event, Forks, LaneStatus, NodeStatus, Piece, TimedEvent};
 pub use self::blocks::{BlockRange, BlockRequests, Deliveries};
 use self::connection::Connection;
-use self::messages::Turns;
 pub use self::messages::{Listener, Message, PassedVotes, retry_after, was_not_delivered};
 pub(crate) use self::messages::{NOT_DELIVERED_KEY, RETRY_AFTER_KEY};
 pub use self::streams::{BlockReader, ByteStream, Publisher, SignRequests, Subscription, Votes};
+use self::turns::Turns;
 use crate::convert::{given, keys, name_bytes};
 use crate::proto;
 use crate::proto::turbine_client::TurbineClient;
@@ -125,7 +127,10 @@ impl Target {
         Status::unavailable(format!("cannot reach a node at {address}: {cause}"))
     }
 
-    async fn connect(&self, address: String) -> Result<Channel, tonic::transport::Error> {
+    async fn connect(
+        &self,
+        address: String,
+    ) -> Result<(Endpoint, Channel), tonic::transport::Error> {
         let endpoint = match &self.authority {
             _ if address.starts_with("unix:") => Endpoint::from_shared(address)?,
             None => Endpoint::from_shared(format!("http://{address}"))?,
@@ -135,7 +140,8 @@ impl Target {
         let endpoint =
             endpoint.tcp_keepalive(Some(KEEPALIVE)).tcp_keepalive_interval(Some(KEEPALIVE));
         let endpoint = endpoint.initial_connection_window_size(CONNECTION_WINDOW_BYTES);
-        endpoint.max_frame_size(MAX_FRAME_BYTES).connect().await
+        let endpoint = endpoint.max_frame_size(MAX_FRAME_BYTES);
+        endpoint.connect().await.map(|channel| (endpoint, channel))
     }
 }
 
@@ -145,7 +151,7 @@ pub struct Client {
     channel: Channel,
     token: Option<Token>,
     lane: Option<u32>,
-    turns: Turns,
+    turns: Arc<Turns>,
 }
 
 impl Client {
@@ -160,8 +166,9 @@ impl Client {
         let mut failure = Status::unavailable(format!("{} has no address", target.address));
         for address in target.addresses().await? {
             match target.connect(address).await {
-                Ok(channel) => {
-                    let (token, turns) = (target.token.clone(), Turns::default());
+                Ok((endpoint, channel)) => {
+                    let (token, turns) =
+                        (target.token.clone(), Turns::new(endpoint, channel.clone()).into());
                     return Ok(Self { channel, token, lane: None, turns });
                 }
                 Err(why) => failure = target.unreachable(&why),
@@ -535,8 +542,7 @@ impl Client {
     }
 
     fn stub(&self) -> TurbineClient<Connection> {
-        // A list of forks grows for as long as the root stands still, so no limit would be enough.
-        TurbineClient::new(Connection(self.channel())).max_decoding_message_size(usize::MAX)
+        stub(self.channel())
     }
 
     fn request<T>(&self, message: T) -> Request<T> {
@@ -546,6 +552,11 @@ impl Client {
         }
         request
     }
+}
+
+fn stub(channel: Channel) -> TurbineClient<Connection> {
+    // A list of forks grows for as long as the root stands still, so no limit would be enough.
+    TurbineClient::new(Connection(channel)).max_decoding_message_size(usize::MAX)
 }
 
 #[cfg(test)]

@@ -11,7 +11,7 @@ use std::time::Duration;
 use axum::BoxError;
 use axum::body::{Body, HttpBody};
 use axum::extract::{Request, State};
-use axum::middleware::{Next, from_fn_with_state};
+use axum::middleware::{Next, from_fn, from_fn_with_state};
 use axum::response::Response;
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt};
@@ -24,8 +24,13 @@ use tonic::transport::server::TlsConnectInfo;
 use tonic::{Extensions, Status};
 
 use super::connections::{ConnectionId, Connections, Held, Overloaded};
+use super::messages::mark_if_refused;
 use super::options::Access;
 use super::refusal::no_block;
+use crate::client::RETRY_AFTER_KEY;
+
+/// When to send a message again that its connection had no place for. A cancelled call frees its place a moment late.
+const RETRY_AFTER_MS: u32 = 20;
 
 /// The most that a call without the token may send. Only calls that change the node need more, and
 /// the node would otherwise buffer a whole message before it could refuse the call.
@@ -91,7 +96,21 @@ fn waits(path: &str) -> bool {
 
 /// Puts the middleware in front of `routes`.
 pub(super) fn guard(routes: Routes, connections: Connections, access: Access) -> Routes {
-    routes.into_axum_router().layer(from_fn_with_state((connections, access), admit)).into()
+    let router = routes.into_axum_router().layer(from_fn_with_state((connections, access), admit));
+    router.layer(from_fn(mark_undelivered)).into()
+}
+
+fn sends_message(path: &str) -> bool {
+    matches!(path.rsplit('/').next(), Some("SendMessage" | "SendToLeaders" | "Ask"))
+}
+
+async fn mark_undelivered(request: Request, next: Next) -> Response {
+    let is_message = sends_message(request.uri().path());
+    let mut answer = next.run(request).await;
+    if is_message {
+        mark_if_refused(answer.headers_mut());
+    }
+    answer
 }
 
 async fn admit(
@@ -108,6 +127,11 @@ async fn admit(
         Err(Overloaded::WaitingCalls) if request.uri().path().ends_with("/AwaitBlock") => {
             request.extensions_mut().insert(MayNotWait);
             return next.run(request).await;
+        }
+        Err(why @ Overloaded::WaitingCalls) if sends_message(request.uri().path()) => {
+            let mut refusal = no_block(Status::resource_exhausted(why.to_string()));
+            refusal.metadata_mut().insert(RETRY_AFTER_KEY, RETRY_AFTER_MS.into());
+            return refusal.into_http();
         }
         Err(why) => return no_block(Status::resource_exhausted(why.to_string())).into_http(),
     };

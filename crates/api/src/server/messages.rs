@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
+use axum::http::{HeaderMap, HeaderValue};
 use bytes::Bytes;
 use futures_util::{Stream, stream};
 use kestrel_messages::{Error, MAX_MESSAGE_BYTES, Message, Messenger, PassedVote, Question};
@@ -34,6 +35,19 @@ fn refusal(error: Error) -> Status {
         refusal.metadata_mut().insert(NOT_DELIVERED_KEY, MetadataValue::from_static("true"));
     }
     refusal
+}
+
+/// Marks the failure of a call that sends a message, if it was refused before the messenger saw it. The messenger has no
+/// doubtful outcome with any of these codes.
+pub(super) fn mark_if_refused(headers: &mut HeaderMap) {
+    use Code::*;
+    let code = headers.get(Status::GRPC_STATUS).map(|it| Code::from_bytes(it.as_bytes()));
+    if let Some(
+        InvalidArgument | OutOfRange | ResourceExhausted | Unauthenticated | PermissionDenied,
+    ) = code
+    {
+        headers.insert(NOT_DELIVERED_KEY, HeaderValue::from_static("true"));
+    }
 }
 
 pub(super) async fn send(node: &Transport, it: proto::SendMessageRequest) -> Result<(), Status> {
@@ -72,22 +86,46 @@ pub(super) fn votes_from_upstreams(
     }))
 }
 
-/// The questions that have been streamed to a client and await its answer, each with the number of its stream. The
+/// The questions that have been streamed to a client and await its answer, each with its topic. The
 /// messenger bounds those that are not withdrawn.
 #[derive(Clone)]
 pub(super) struct Questions(Arc<Mutex<Table>>);
 
 struct Table {
-    open: HashMap<u64, (u64, Question)>,
+    open: HashMap<u64, (Topic, Question)>,
+    /// The number of the stream that listens to each topic.
+    streams: HashMap<Topic, u64>,
     last_number: u64,
 }
 
 /// Ends the questions of one stream when it is dropped.
-struct StreamEnd(Questions, u64);
+struct StreamEnd {
+    questions: Questions,
+    topic: Topic,
+    number: u64,
+}
+
+impl StreamEnd {
+    /// Numbers a question, or declines it if the stream has been replaced meanwhile.
+    fn add(&self, question: Question) -> u64 {
+        let mut table = self.questions.table();
+        if table.open.len() == table.open.capacity() {
+            table.open.retain(|_, (_, it)| !it.is_withdrawn());
+        }
+        let number = table.next_number();
+        if table.streams.get(&self.topic) == Some(&self.number) {
+            table.open.insert(number, (self.topic, question));
+        }
+        number
+    }
+}
 
 impl Drop for StreamEnd {
     fn drop(&mut self) {
-        self.0.table().open.retain(|_, (stream, _)| *stream != self.1);
+        let mut table = self.questions.table();
+        if table.streams.get(&self.topic) == Some(&self.number) {
+            table.end_stream(self.topic);
+        }
     }
 }
 
@@ -97,13 +135,9 @@ impl Table {
         self.last_number
     }
 
-    fn add(&mut self, stream: u64, question: Question) -> u64 {
-        if self.open.len() == self.open.capacity() {
-            self.open.retain(|_, (_, it)| !it.is_withdrawn());
-        }
-        let number = self.next_number();
-        self.open.insert(number, (stream, question));
-        number
+    fn end_stream(&mut self, topic: Topic) {
+        self.streams.remove(&topic);
+        self.open.retain(|_, (of, _)| *of != topic);
     }
 }
 
@@ -113,7 +147,9 @@ impl Questions {
         // a language whose numbers are floats.
         let random = kestrel_node::generate_key().public().0;
         let last_number = u64::from_le_bytes(random.as_chunks().0[0]) >> 12;
-        Self(Mutex::new(Table { open: HashMap::new(), last_number }).into())
+        Self(
+            Mutex::new(Table { open: HashMap::new(), streams: HashMap::new(), last_number }).into(),
+        )
     }
 
     fn table(&self) -> MutexGuard<'_, Table> {
@@ -125,12 +161,16 @@ impl Questions {
         node: &Transport,
         topic: Topic,
     ) -> Result<impl Stream<Item = Result<proto::Message, Status>> + use<>, Status> {
-        let listener = messenger(node)?.listen(topic).map_err(refusal)?;
-        let end = StreamEnd(self.clone(), self.table().next_number());
+        let (messenger, mut table) = (messenger(node)?, self.table());
+        let listener = messenger.listen(topic).map_err(refusal)?;
+        // A stream whose client hangs is not polled, and so would never learn that it has been replaced.
+        table.end_stream(topic);
+        let end = StreamEnd { questions: self.clone(), topic, number: table.next_number() };
+        table.streams.insert(topic, end.number);
         Ok(stream::try_unfold((listener, end), async |(mut listener, end)| {
             let Message { from, is_validator, bytes: data, question, .. } =
                 listener.next().await.map_err(refusal)?;
-            let question = question.map(|it| end.0.table().add(end.1, it));
+            let question = question.map(|it| end.add(it));
             let message =
                 proto::Message { sender: name_bytes(from.0), is_validator, data, question };
             Ok(Some((message, (listener, end))))

@@ -2,9 +2,12 @@
 
 use futures_util::future::try_join_all;
 use kestrel_api::client::{retry_after, was_not_delivered};
+use kestrel_api::proto::SendMessageRequest;
+use kestrel_api::proto::turbine_client::TurbineClient;
 use kestrel_api::{Client, Code, Status, Target};
 use kestrel_node::{Topic, generate_key};
 use rustix::process::Signal;
+use tokio::task::JoinSet;
 
 use crate::devnet::{Devnet, eventually, patiently, random_bytes};
 use crate::followers::{fed, key};
@@ -108,4 +111,76 @@ async fn a_follower_hears_votes_and_a_refused_vote_gives_its_wait() {
     let metrics = http_get(net.port + 2, "/metrics");
     assert!(metrics.contains("\nkestrel_topic_votes_refused_total{topic=\"3\"} 0\n"), "{metrics}");
     assert!(!metrics.contains("\nkestrel_topic_votes_refused_total{topic=\"4\"} 0\n"), "{metrics}");
+}
+
+/// How many calls the first node has under way.
+fn sending(net: &Devnet) -> u64 {
+    let metrics = http_get(net.port + 1, "/metrics");
+    let lines = metrics.lines().filter(|it| it.starts_with("kestrel_messages_sending{"));
+    lines.map(|it| it.rsplit(' ').next().unwrap().parse::<u64>().unwrap()).sum()
+}
+
+#[tokio::test]
+async fn a_hung_listener_that_is_replaced_loses_its_questions() {
+    let (net, clients) = Devnet::init(1, 0).launch().await;
+    let (client, to) = (&clients[0], key(&net, 0));
+    let mut hung = client.listen(TOPIC).await.unwrap();
+    let replace = async {
+        hung.next().await.unwrap();
+        // These fill the stream's window, so that the node no longer polls it.
+        for _ in 0..8 {
+            client.send_message(to, TOPIC, vec![0; 3 << 20]).await.unwrap();
+        }
+        client.listen(TOPIC).await.unwrap()
+    };
+    let (asked, _successor) =
+        patiently(async { tokio::join!(client.ask(to, TOPIC, ""), replace) }).await;
+    assert_eq!(failure(asked), (Code::Aborted, false));
+}
+
+#[tokio::test]
+async fn stalled_topics_hold_up_no_other_call_of_the_client_and_none_is_refused() {
+    let (net, clients) = Devnet::init(1, 0).launch().await;
+    let (client, to) = (&clients[0], key(&net, 0));
+    let (mut listeners, mut stalled) = (Vec::new(), JoinSet::new());
+    let _healthy = client.listen(TOPIC).await.unwrap();
+    // The streams leave the questions only a part of the connection's calls.
+    for topic in (100..130).map(Topic) {
+        for _ in 0..2 {
+            listeners
+                .push((client.listen(topic).await.unwrap(), client.votes(topic).await.unwrap()));
+        }
+    }
+    for topic in (100..130).flat_map(|it| [Topic(it); 60]) {
+        let client = client.clone();
+        stalled.spawn(async move { client.ask(to, topic, "").await });
+    }
+    eventually(async || (sending(&net) >= 700).then_some(())).await;
+    patiently(client.send_message(to, TOPIC, "hello")).await.unwrap();
+    assert!(stalled.try_join_next().is_none());
+}
+
+#[tokio::test]
+async fn a_request_that_is_too_long_to_be_read_is_marked_as_not_delivered() {
+    let (net, clients) = Devnet::init(1, 0).launch().await;
+    let (to, data) = (key(&net, 0).0.to_vec().into(), vec![0; 34 << 20].into());
+    let mut request = tonic::Request::new(SendMessageRequest { to, topic: TOPIC.0, data });
+    net.target(0).token.inspect(|it| it.attach_to(request.metadata_mut()));
+    let sent = TurbineClient::new(clients[0].channel()).send_message(request).await;
+    assert_eq!(failure(sent), (Code::OutOfRange, true));
+}
+
+#[tokio::test]
+async fn a_dead_leader_delays_no_call_of_the_client_to_a_live_one() {
+    let (mut net, clients) = Devnet::init(2, 0).launch().await;
+    net.signal(1, Signal::KILL);
+    let (mut listener, mut calls) = (clients[0].listen(TOPIC).await.unwrap(), JoinSet::new());
+    for _ in 0..300 {
+        let client = clients[0].clone();
+        calls.spawn(async move { client.send_to_leaders(64, TOPIC, "transaction").await });
+    }
+    for _ in 0..300 {
+        patiently(listener.next()).await.unwrap();
+    }
+    assert!(calls.try_join_next().is_none(), "the dead leader has failed first");
 }

@@ -1,8 +1,11 @@
 //! Messages between a follower and its upstreams, and votes on their way down to it.
 
-use kestrel_messages::{Error, PassedVote};
-use kestrel_node::{FeedPolicy, Topic, generate_key};
+use std::net::SocketAddr;
 
+use kestrel_messages::{Error, PassedVote, PassedVotes};
+use kestrel_node::{FeedPolicy, SecretKey, Slot, Topic, Validator, generate_key};
+
+use crate::members::add_epoch;
 use crate::relay::{Path, Relay};
 use crate::rig::{Host, Rig, TOPIC, free_address, heard, random, run, until};
 
@@ -15,8 +18,12 @@ pub fn start_upstream(rig: &Rig, index: usize) -> Host {
 }
 
 /// Starts a follower at `bind`, and waits until the node at `upstream` feeds it.
-pub async fn follow(rig: &Rig, bind: std::net::SocketAddr, upstream: std::net::SocketAddr) -> Host {
-    let mut config = rig.with_ledger(&generate_key());
+pub async fn follow(rig: &Rig, bind: SocketAddr, upstream: SocketAddr) -> Host {
+    follow_as(rig, &generate_key(), bind, upstream).await
+}
+
+pub async fn follow_as(rig: &Rig, key: &SecretKey, bind: SocketAddr, upstream: SocketAddr) -> Host {
+    let mut config = rig.with_ledger(key);
     (config.bind, config.feed) = (Some(bind), OPEN);
     config.upstreams = vec![upstream.to_string().parse().unwrap()];
     let follower = Host::start(config);
@@ -100,6 +107,57 @@ fn a_spare_gets_its_validators_messages_only_once_it_has_taken_over_and_keeps_it
         assert_eq!(heard(&mut listener).await?, (peer.key(), true, "vote".into()));
         follower.send(spare_key.public(), TOPIC, "transaction").await?;
         assert_eq!(heard(&mut listener).await?, (follower.key(), false, "transaction".into()));
+        Ok(())
+    });
+}
+
+/// Has `voter` vote until `votes` has one of its votes.
+async fn await_votes(voter: &Host, votes: &mut PassedVotes) {
+    let vote = until(async || voter.node.send_vote_to_all(TOPIC, "yes").await.is_err());
+    tokio::select! { read = votes.next() => drop(read.unwrap()), () = vote => panic!("it cannot vote") }
+}
+
+#[test]
+fn a_follower_that_has_become_a_validator_gets_each_vote_once() {
+    let rig = Rig::new(1);
+    let upstream = start_upstream(&rig, 0);
+    run(async {
+        let joiner = follow(&rig, free_address(), upstream.node.address()).await;
+        let entry = Validator::new(joiner.key(), 1, joiner.node.address());
+        let mut listener = upstream.listen(TOPIC)?;
+        for host in [&upstream, &joiner] {
+            add_epoch(host, &[rig.file.validators[0].clone(), entry.clone()]).await;
+        }
+        // It asks again once its upstream knows it as a validator of the coming epoch.
+        until(async || {
+            joiner.send(upstream.key(), TOPIC, "").await.is_ok()
+                && listener.next().await.unwrap().is_validator
+        })
+        .await;
+        let mut votes = joiner.votes_from_upstreams(TOPIC)?;
+        await_votes(&upstream, &mut votes).await;
+        for host in [&upstream, &joiner] {
+            host.node.open_slot(Slot(100), upstream.key()).await.unwrap();
+        }
+        let mut straight = 0;
+        while straight < 50 {
+            upstream.node.send_vote_to_all(TOPIC, "again").await.unwrap();
+            straight = if votes.next().await?.via.is_none() { straight + 1 } else { 0 };
+            tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn the_topics_of_a_followers_own_client_leave_some_for_its_followers() {
+    let rig = Rig::new(1);
+    let upstream = start_upstream(&rig, 0);
+    run(async {
+        let middle = follow(&rig, free_address(), upstream.node.address()).await;
+        let last = follow(&rig, free_address(), middle.node.address()).await;
+        let _own = Vec::from_iter((100..140).map(|it| middle.votes_from_upstreams(Topic(it))));
+        await_votes(&upstream, &mut last.votes_from_upstreams(TOPIC)?).await;
         Ok(())
     });
 }

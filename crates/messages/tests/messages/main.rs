@@ -3,6 +3,7 @@
 mod calls;
 mod followers;
 mod members;
+mod order;
 mod relay;
 mod rig;
 mod strangers;

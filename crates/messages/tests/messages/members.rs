@@ -5,9 +5,10 @@ use std::sync::Arc;
 use kestrel_messages::Error;
 use kestrel_node::{EpochSpec, ScheduleKind, SecretKey, Slot, Validator, generate_key};
 
+use crate::followers::{follow, follow_as, start_upstream};
 use crate::rig::{Host, Rig, TOPIC, free_address, heard, run, until};
 
-async fn add_epoch(host: &Host, validators: &[Validator]) {
+pub async fn add_epoch(host: &Host, validators: &[Validator]) {
     host.node
         .add_epoch(EpochSpec::new(Slot(100)..=Slot(99_999), validators.to_vec()))
         .await
@@ -134,5 +135,49 @@ fn a_validator_is_reached_at_the_port_of_a_new_epoch_and_at_an_address_that_it_a
         begin_epoch(&[&moved], &next).await;
         until(async || a.ask(moved.key(), TOPIC, "").await.is_ok()).await;
         Ok(())
+    });
+}
+
+#[test]
+fn listing_a_followers_key_as_ones_own_gains_neither_its_messages_nor_its_name() {
+    let (rig, own_key, address) = (Rig::new(1), generate_key(), free_address());
+    let (upstream, victim_key) = (start_upstream(&rig, 0), generate_key());
+    run(async {
+        let victim = follow_as(&rig, &victim_key, free_address(), upstream.node.address()).await;
+        // Its signer only makes it claim the name. No message is signed with that key.
+        let mut config = rig.config(&own_key);
+        config.signer = Some(Arc::new(victim_key.clone()));
+        config.bind = Some(address);
+        let copier = Host::start(config);
+        let mut entry = Validator::new(victim.key(), 0, address);
+        entry.transport_key = Some(own_key.public());
+        for host in [&upstream, &copier] {
+            add_epoch(host, &[rig.file.validators[0].clone(), entry.clone()]).await;
+        }
+        let _listeners = [upstream.listen(TOPIC)?, victim.listen(TOPIC)?, copier.listen(TOPIC)?];
+        let to = upstream.key();
+        assert_eq!(copier.send(to, TOPIC, "forged").await, Err(Error::Refused(to)));
+        upstream.send(victim.key(), TOPIC, "private").await?;
+        assert_eq!([&victim, &copier].map(|it| it.stats().topics[&Some(TOPIC)].received), [1, 0]);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_follower_is_reached_where_it_is_while_a_coming_epoch_lists_it_elsewhere() {
+    let rig = Rig::new(1);
+    let upstream = start_upstream(&rig, 0);
+    run(async {
+        let follower = follow(&rig, free_address(), upstream.node.address()).await;
+        let entry = Validator::new(follower.key(), 1, free_address());
+        add_epoch(&upstream, &[rig.file.validators[0].clone(), entry]).await;
+        let mut listener = upstream.listen(TOPIC)?;
+        until(async || {
+            follower.send(upstream.key(), TOPIC, "").await.is_ok()
+                && listener.next().await.unwrap().is_validator
+        })
+        .await;
+        follower.echo(TOPIC);
+        upstream.send(follower.key(), TOPIC, "reply").await
     });
 }

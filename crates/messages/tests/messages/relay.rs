@@ -21,6 +21,7 @@ pub struct Relay {
     /// Where each node is to be listed.
     pub addresses: [SocketAddr; 2],
     is_stopped: Arc<AtomicBool>,
+    is_cut: Arc<[AtomicBool; 2]>,
 }
 
 impl Relay {
@@ -32,9 +33,10 @@ impl Relay {
     ) -> Self {
         let sockets = [(); 2].map(|()| Arc::new(UdpSocket::bind("127.0.0.1:0").unwrap()));
         let is_stopped = Arc::new(AtomicBool::new(false));
+        let is_cut = Arc::<[AtomicBool; 2]>::default();
         for to in 0..2 {
             let (entry, exit) = (sockets[to].clone(), sockets[1 - to].clone());
-            let (is_stopped, watch) = (is_stopped.clone(), watch.clone());
+            let (is_stopped, is_cut, watch) = (is_stopped.clone(), is_cut.clone(), watch.clone());
             let (under_way, arriving) = mpsc::channel::<(Instant, Vec<u8>)>();
             socket2::SockRef::from(&entry).set_recv_buffer_size(4 << 20).unwrap();
             entry.set_read_timeout(Some(Duration::from_millis(100))).unwrap();
@@ -44,7 +46,8 @@ impl Relay {
                     let Ok(len) = entry.recv(&mut buffer) else { continue };
                     watch(&buffer[..len]);
                     let now = Instant::now();
-                    if fastrand::f64() >= path.loss && free_at <= now + path.queue {
+                    let is_lost = is_cut[to].load(Relaxed) || fastrand::f64() < path.loss;
+                    if !is_lost && free_at <= now + path.queue {
                         let micros =
                             if path.mbit > 0.0 { (len + 28) as f64 * 8.0 / path.mbit } else { 0.0 };
                         free_at = free_at.max(now) + Duration::from_secs_f64(micros / 1e6);
@@ -59,7 +62,13 @@ impl Relay {
                 }
             });
         }
-        Self { addresses: sockets.map(|it| it.local_addr().unwrap()), is_stopped }
+        Self { addresses: sockets.map(|it| it.local_addr().unwrap()), is_stopped, is_cut }
+    }
+
+    /// Cuts or mends the way to the node with the index `to`.
+    #[allow(dead_code, reason = "the benchmark shares this file")]
+    pub fn cut(&self, to: usize, is_cut: bool) {
+        self.is_cut[to].store(is_cut, Relaxed);
     }
 }
 

@@ -12,6 +12,8 @@ use kestrel_node::{
 };
 use tempfile::TempDir;
 
+use crate::relay::{Path, Relay};
+
 pub const TOPIC: Topic = Topic(7);
 
 /// An address below the ports that the kernel hands out. The TCP port of the same number keeps other tests off it.
@@ -94,6 +96,19 @@ impl Rig {
 
     pub fn start(&self, index: usize) -> Host {
         Host::start(self.config(&self.keys[index]))
+    }
+
+    /// Starts the first two nodes with a relay between them.
+    pub fn start_apart(&mut self, path: Path) -> (Relay, [Host; 2]) {
+        let bound = [0, 1].map(|index| self.file.validators[index].address);
+        let relay = Relay::start(bound, path, |_| {});
+        (0..2).for_each(|index| self.file.validators[index].address = relay.addresses[index]);
+        let hosts = [0, 1].map(|index| {
+            let mut config = self.config(&self.keys[index]);
+            config.bind = Some(bound[index]);
+            Host::start(config)
+        });
+        (relay, hosts)
     }
 
     pub fn start_all<const N: usize>(&self) -> [Host; N] {

@@ -1,6 +1,7 @@
 //! A slow listener makes its senders wait, bounds what they can make it hold, and holds up nobody else.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use futures_util::future::try_join_all;
 use kestrel_messages::{Error, Messenger};
@@ -8,6 +9,7 @@ use kestrel_node::{Bytes, PublicKey, Topic};
 use tokio::task::JoinHandle;
 
 use crate::followers::{follow, start_upstream};
+use crate::relay::Path;
 use crate::rig::{Host, Rig, TOPIC, free_address, random, run, until};
 
 const OTHER: Topic = Topic(8);
@@ -108,5 +110,72 @@ fn a_peer_has_only_so_many_questions_open_and_the_rest_wait() {
         };
         tokio::try_join!(try_join_all((0..100).map(|_| a.ask(b.key(), TOPIC, ""))), answer)
             .map(drop)
+    });
+}
+
+#[test]
+fn many_stalled_topics_leave_streams_for_a_healthy_one() {
+    let [a, b] = Rig::new(2).start_all();
+    run(async {
+        let (topics, bytes) = ((100..120).map(Topic), random(4096));
+        let _stalled = Vec::from_iter(topics.clone().map(|it| b.listen(it)));
+        b.echo(TOPIC);
+        for topic in topics.flat_map(|it| [it; 300]) {
+            let (a, to, bytes) = (Messenger::clone(&a), b.key(), bytes.clone());
+            tokio::spawn(async move { a.send(to, topic, bytes).await });
+        }
+        until(async || b.stats().topics.values().filter(|it| it.unread == 128).count() >= 7).await;
+        for _ in 0..300 {
+            a.send(b.key(), TOPIC, "hello").await?;
+        }
+        Ok(())
+    });
+}
+
+/// Short messages, of more than a connection's window in all, must arrive before any of the long ones that `from` is sending.
+async fn overtake_long_messages(from: &Host, short_from: &Host, to: &Host) -> Result<(), Error> {
+    let (_listener, bytes) = (to.listen(TOPIC)?, random(20_000));
+    to.echo(OTHER);
+    short_from.send(to.key(), OTHER, "").await?;
+    let _long = flood(from, to.key(), 2, 4 << 20);
+    tokio::time::sleep(Duration::from_millis(500)).await;
+    for _ in 0..30 {
+        short_from.send(to.key(), OTHER, bytes.clone()).await?;
+    }
+    assert_eq!(unread(to), 0);
+    Ok(())
+}
+
+#[test]
+fn a_receiver_on_a_slow_link_reads_short_messages_between_the_parts_of_long_ones() {
+    let mut rig = Rig::new(3);
+    rig.file.validators[2].link_mbit = 5;
+    let [a, b, c] = rig.start_all();
+    run(overtake_long_messages(&a, &b, &c));
+}
+
+#[test]
+fn long_messages_leave_the_credit_of_their_connection_to_short_ones() {
+    let mut rig = Rig::new(2);
+    rig.file.validators[0].link_mbit = 5;
+    let [a, b] = rig.start_all();
+    run(overtake_long_messages(&a, &a, &b));
+}
+
+#[test]
+fn a_long_message_outlasts_a_cut_that_is_shorter_than_the_silence_of_a_dead_peer() {
+    let mut rig = Rig::new(2);
+    rig.file.validators[0].link_mbit = 20;
+    let (relay, [a, b]) =
+        rig.start_apart(Path { delay: Duration::from_millis(25), ..Path::default() });
+    run(async {
+        let _listener = b.listen(TOPIC)?;
+        a.send(b.key(), TOPIC, "").await?;
+        let sending = flood(&a, b.key(), 1, 4 << 20);
+        for (pause, is_cut) in [(500, true), (7000, false)] {
+            tokio::time::sleep(Duration::from_millis(pause)).await;
+            (0..2).for_each(|to| relay.cut(to, is_cut));
+        }
+        sending.await.unwrap()
     });
 }
