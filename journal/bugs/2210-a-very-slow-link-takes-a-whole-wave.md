@@ -7,7 +7,7 @@
   That is all that a transport waits for. At 8 Mbit/s the call failed with `NotSent` in three runs of three, as it did without send threads.
 - **Fix:** A block is sent once the node's sockets hold nothing, or once the leader's echo confirms it, whichever is first (`node/src/driver/leaving.rs`). Each rule alone had lost, as the table shows.
 - **Tests:** `just bugs -k 2210`. One script fails without the fix. The other keeps one peer's shreds in the kernel, and needs ten calls in a row to succeed.
-- **What is left:** With `later_waves = false` there is no echo, so a dead neighbour can fail the call. And a wave that has left can still be lost on the way: on a crowded machine,
+- **What was left,** until [bug 3000](3000-a-published-block-reached-nobody.md) replaced this rule: With `later_waves = false` there is no echo, so a dead neighbour can fail the call. And a wave that has left can still be lost on the way: on a crowded machine,
   receivers with buffers of 212 kB dropped so much of 3 MB that three of six controls lost the block with its leader, before the fix as well as after it.
 
 ## What a kill loses

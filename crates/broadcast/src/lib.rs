@@ -28,6 +28,7 @@ pub mod evidence;
 mod feedback;
 pub mod fetch;
 mod held;
+mod holders;
 mod in_order;
 pub mod ingest;
 pub mod leader;

@@ -25,7 +25,7 @@ def main() -> str | None:
     ids = set()
     for slot in range(1, 11):
         usurper.open_slot(slot, usurper)
-        false = usurper.publish(slot, None, bytes(300_000))
+        false = usurper.publish(slot, None, bytes(300_000), when_signed=True)
         if not CONTROL:
             list(reader.call("FetchBlock", pb.FetchBlockRequest(id=false.id)))
         for node in honest:

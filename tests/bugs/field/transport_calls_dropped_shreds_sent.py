@@ -21,7 +21,7 @@ if not CONTROL:
 result = leader.publish(3_000_000)
 leader.kill()
 if result.returncode:
-    assert not CONTROL and "did not take all of its shreds" in result.stderr, result.stderr
+    assert not CONTROL and "no peer has shown" in result.stderr, result.stderr
     finish(True, result.stderr.splitlines()[-1])
 has_come = nodes[1].call("get", result.stdout.strip(), prefix=["sh", "-c", 'timeout 15 "$@" >/dev/null', "sh"]).returncode == 0
 finish(has_come, f"publish succeeded, and a peer {'got' if has_come else 'never got'} the block")

@@ -23,7 +23,7 @@ drops = leader.metric("send_drops_total")
 leader.kill()
 assert CONTROL or drops > 100, "the leader was too slow to overflow its queue"
 if result.returncode:
-    assert not CONTROL and "did not take all of its shreds" in result.stderr, result.stderr
+    assert not CONTROL and "no peer has shown" in result.stderr, result.stderr
     finish(True, result.stderr.splitlines()[-1])
 has_come = nodes[1].call("get", result.stdout.strip(), prefix=["sh", "-c", 'timeout 15 "$@" >/dev/null', "sh"]).returncode == 0
 finish(has_come, f"publish succeeded after {drops:.0f} drops, and a peer {'got' if has_come else 'never got'} the block")

@@ -43,6 +43,7 @@ use crate::evidence::Evidence;
 use crate::feedback::Feedback;
 use crate::fetch::Fetcher;
 use crate::held::Held;
+use crate::holders::Holders;
 use crate::ingest::Ingest;
 use crate::ingest::assembly::Regather;
 use crate::leader::Leader;
@@ -65,6 +66,8 @@ pub struct Broadcast {
     pub fetcher: Fetcher,
     /// Holds peers' requests to their budgets.
     pub server: Server,
+    /// Asks peers whether they have this node's blocks. Only a node without a ledger does.
+    pub(crate) holders: Holders,
     leader: Leader,
     guard: SigningGuard,
     booker: Booker,
@@ -101,6 +104,7 @@ impl Broadcast {
             ingest,
             fetcher: Fetcher::default(),
             server: Server::default(),
+            holders: Holders::default(),
             leader: Leader::new(link.keys().transport_key.clone()),
             guard: SigningGuard::new(&link.env),
             booker: Booker::new(link),

@@ -145,7 +145,16 @@ impl Broadcast {
     /// Whoever settles a packet counts its outcome, so that of one which goes to the shard is `PassedUp`.
     fn handle_authentic(&mut self, link: &mut Link, came: Handover) -> Outcome {
         let order = match &came.packet.body {
-            Body::Message(bytes) => return self.handle_message(link, came.from, bytes),
+            Body::Message(bytes) => {
+                return match self.handle_message(link, came.from, bytes) {
+                    Err(DropReason::Unsolicited)
+                        if self.holders.take_answer(link, came.from, bytes) =>
+                    {
+                        Ok(Accepted::Message)
+                    }
+                    outcome => outcome,
+                };
+            }
             Body::Shred(Route::Evidence, half) => {
                 self.handle_evidence(link, came.from, half.clone())?;
                 return Ok(Accepted::Evidence);

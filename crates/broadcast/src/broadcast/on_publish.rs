@@ -192,11 +192,6 @@ impl Broadcast {
         self.leader.awaits_signer(slot)
     }
 
-    /// Whether the echo has shown that most members have this node's block of `slot`.
-    pub fn is_confirmed(&self, slot: Slot) -> bool {
-        self.leader.is_confirmed(slot)
-    }
-
     /// The bytes of the blocks that wait for their permits. One that is still open may grow to the largest size.
     pub fn unpermitted_bytes(&self, link: &Link) -> usize {
         self.leader.unrecorded_bytes(&link.env)

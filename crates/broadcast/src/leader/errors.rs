@@ -77,8 +77,8 @@ pub enum PublishError {
     )]
     NotStored(Slot),
     #[error(
-        "the block for slot {0} was signed, but this node's link did not take all of its shreds in time; peers may \
-         lack it, and can fetch it only while this node runs; declare the link's true `link_mbit`"
+        "the block for slot {0} was signed, but no peer has shown within 3 s that it has all of it; peers can \
+         fetch it only while this node runs; check that they are up and have opened the slot, and that `link_mbit` is true"
     )]
     NotSent(Slot),
     #[error(

@@ -100,6 +100,11 @@ impl Asked {
         matches!(self.wanted, Wanted::Stretch { .. })
     }
 
+    /// Whether the peer asks only which block of this one slot is whole here.
+    pub(crate) fn is_guess_of_one_slot(&self) -> bool {
+        matches!(self.wanted, Wanted::Stretch { oldest, .. } if oldest == self.slot)
+    }
+
     /// Reads and codes at most one set, or reads the headers of at most 64 slots.
     pub fn answer(self, source: &mut (impl BlockSource + ?Sized), compute: &dyn Compute) -> Reply {
         let (slot, nonce, slots) = (self.slot, self.nonce, 1 + self.ticket.extra_reads);

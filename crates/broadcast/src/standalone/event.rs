@@ -39,7 +39,9 @@ pub enum Event {
     FirstWave(FirstWaveSummary),
     /// This node has sent every shred of its block once.
     Sent(BlockRef),
-    /// This node's block of the slot will not be finished.
+    /// A peer has verified all of that block, or there is none. See [`seek_holder`](super::Standalone::seek_holder).
+    Reached(BlockRef),
+    /// This node's block of the slot will not be finished, or no peer has shown that it has it.
     Failed(Slot, PublishError),
     /// A peer's request is to be [answered](Asked::answer) from the excerpt. If there is none, memory lacks what the peer
     /// wants, and the client's own store may have it. Each reply must go to [`send_reply`](super::Standalone::send_reply).

@@ -119,7 +119,7 @@ impl Memory {
             (None, None) if blocks.is_empty() => return None,
             (None, _) => kept.sets.iter().map(|set| (set.header().id(), set.clone())).collect(),
         };
-        Some(Excerpt { sets, blocks })
+        Some(Excerpt { sets, blocks, end: None })
     }
 }
 
@@ -128,6 +128,16 @@ impl Memory {
 pub struct Excerpt {
     sets: BTreeMap<SetId, Set>,
     blocks: Vec<BlockRef>,
+    /// The last header of a block whose sets have left memory.
+    end: Option<Box<SignedHeader>>,
+}
+
+impl Excerpt {
+    /// One that only shows which block was whole here, if any was.
+    pub(super) fn of_end(end: Option<SignedHeader>) -> Self {
+        let blocks = Vec::from_iter(end.and_then(|it| it.block()));
+        Self { sets: BTreeMap::new(), blocks, end: end.map(Box::new) }
+    }
 }
 
 impl BlockSource for Excerpt {
@@ -136,7 +146,11 @@ impl BlockSource for Excerpt {
     }
 
     fn header(&mut self, _: Slot, id: SetId) -> Option<SignedHeader> {
-        self.sets.get(&id).map(|set| *set.header())
+        self.sets.get(&id).map(|set| *set.header()).or(self
+            .end
+            .as_deref()
+            .copied()
+            .filter(|it| it.id() == id))
     }
 
     fn blocks(&mut self, slot: Slot) -> Vec<BlockId> {

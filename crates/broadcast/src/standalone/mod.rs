@@ -37,13 +37,13 @@ pub use self::memory::Excerpt;
 use self::memory::Memory;
 use crate::booking::file::{KeeperResult, KeeperTask};
 use crate::broadcast::Broadcast;
-use crate::evidence::is_recent;
+use crate::evidence::{is_long_over, is_recent};
 use crate::fetch::{Class, Trust, Want};
 use crate::in_order::InOrder;
 use crate::ingest::assembly::Regather;
 use crate::leader::errors::{PublishError, SignerFault};
 use crate::output::Output;
-use crate::serve::Reply;
+use crate::serve::{Asked, Reply};
 use crate::tree::compute::TreeCompute;
 use crate::{Delivery, Remote, Reports, Stepping};
 
@@ -170,13 +170,16 @@ impl Standalone {
 
     /// When [`tick`](Self::tick) is next needed.
     pub fn next_deadline(&self) -> Time {
-        self.broadcast.next_deadline(&self.link)
+        self.broadcast.next_deadline(&self.link).min(self.broadcast.holders.next_deadline())
     }
 
     /// Does whatever has become due. Calling it early is harmless.
     pub fn tick(&mut self, now: Time) {
         let is_sweep = now >= self.broadcast.sweep_at();
-        self.at(now, Broadcast::tick);
+        self.at(now, |broadcast, link| {
+            broadcast.tick(link);
+            broadcast.holders.tick(link);
+        });
         for slot in self.budget.enforce(&self.link, &mut self.broadcast, &self.fetching) {
             self.memory.discard(slot, |_| true);
         }
@@ -314,6 +317,15 @@ impl Standalone {
         self.broadcast.abort(slot);
     }
 
+    /// Finds out whether a peer has all of a block that was [sent](Event::Sent). [`Event::Reached`] or [`Event::Failed`]
+    /// follows within about 3 s.
+    pub fn seek_holder(&mut self, now: Time, block: BlockRef) {
+        self.at(now, |broadcast, link| {
+            broadcast.holders.seek(link, block);
+            broadcast.holders.tick(link);
+        });
+    }
+
     /// Answers an [`Event::Sign`].
     pub fn handle_signature(
         &mut self,
@@ -379,6 +391,10 @@ impl Standalone {
     }
 
     fn take_outputs(&mut self) {
+        while let Some(outcome) = self.broadcast.holders.poll() {
+            let failed = |slot| Event::Failed(slot, PublishError::NotSent(slot));
+            self.events.push_back(outcome.map_or_else(failed, Event::Reached));
+        }
         while let Some(output) = self.broadcast.poll() {
             let events = &mut self.events;
             match output {
@@ -407,8 +423,8 @@ impl Standalone {
                 Output::Sent(block) => events.push_back(Event::Sent(block)),
                 Output::Failed(slot, why) => events.push_back(Event::Failed(slot, why)),
                 Output::Asked(asked) => {
-                    let excerpt = self.memory.excerpt(&asked, |it| !self.link.env.rules_out(it));
-                    events.push_back(Event::Asked(asked, excerpt));
+                    let excerpt = self.excerpt(&asked);
+                    self.events.push_back(Event::Asked(asked, excerpt));
                 }
                 Output::Message(
                     peer,
@@ -432,6 +448,22 @@ impl Standalone {
                 | Output::Link(_) => {}
             }
         }
+    }
+
+    /// A leader asks for its block until that is whole here. Memory answers that without troubling the client's store,
+    /// also if the block has not come yet or has had to leave at once.
+    fn excerpt(&self, asked: &Asked) -> Option<Excerpt> {
+        let (env, slot) = (&self.link.env, asked.slot);
+        let excerpt = self.memory.excerpt(asked, |it| !env.rules_out(it));
+        let is_from_leader =
+            env.cluster.signer(slot).is_none_or(|it| it == env.cluster.key(asked.ticket.peer));
+        if excerpt.is_some() || !(asked.is_guess_of_one_slot() && is_from_leader) {
+            return excerpt;
+        }
+        let block = self.evicted.iter().rfind(|it| it.slot == slot);
+        let last =
+            block.and_then(|it| self.broadcast.ingest.assembly.find(slot, None, it.id.into()));
+        (!is_long_over(env, slot)).then(|| Excerpt::of_end(last.map(|it| *it.header)))
     }
 
     fn report(&mut self, proof: Option<EquivocationProof>) {

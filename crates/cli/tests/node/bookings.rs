@@ -12,7 +12,7 @@ use crate::devnet::*;
 async fn lead(client: &Client, slot: u64) -> Result<(), kestrel_api::Status> {
     client.open_slot(Slot(slot), client.status().await?.key).await?;
     // A busy machine may take the keepers longer than a block waits.
-    eventually(async || match client.publish(Slot(slot), None, random_bytes(100)).await {
+    eventually(async || match client.broadcast(Slot(slot), None, random_bytes(100)).await {
         Err(why) if why.message().contains("booked it in time") => None,
         outcome => Some(outcome.map(drop)),
     })

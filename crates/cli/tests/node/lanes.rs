@@ -116,7 +116,10 @@ async fn either_kind_of_node_refuses_an_id_under_another_lane_or_slot() {
         let (net, clients) = Devnet::with_options(2, options.trim_end()).launch().await;
         let (wrong, right) = (clients[1].lane(Lane(0)), clients[1].lane(Lane(1)));
         right.allow_signing_from(Slot(0)).await.unwrap();
-        right.open_slot(Slot(4), right.status().await.unwrap().key).await.unwrap();
+        let leader = right.status().await.unwrap().key;
+        for client in &clients {
+            client.lane(Lane(1)).open_slot(Slot(4), leader).await.unwrap();
+        }
         let block = right.publish(Slot(4), None, "bytes").await.unwrap();
         for client in [&right, &clients[1]] {
             assert_eq!(patiently(client.fetch_block(block.id)).await.unwrap().to_vec(), b"bytes");

@@ -17,7 +17,7 @@ use crate::net::link_watch::LinkWatch;
 use crate::net::listed_names::NameRetries;
 use crate::net::listener::Listener;
 use crate::net::moves_record::MovesRecord;
-use crate::net::outbox::{Datagrams, Outbox, SendMark};
+use crate::net::outbox::{Datagrams, Outbox};
 use crate::net::resolver::Resolver;
 use crate::quic::Lender;
 use crate::serving::Serving;
@@ -146,18 +146,6 @@ impl Host for Machine {
             panic!("only a ledger has upstreams")
         };
         resolver
-    }
-
-    fn mark_sending(&self) -> SendMark {
-        self.outbox.mark()
-    }
-
-    fn has_dropped_wave(&self, slot: kestrel_shred::Slot) -> bool {
-        self.outbox.has_dropped_wave(slot)
-    }
-
-    fn is_kernel_empty(&self) -> bool {
-        self.listener.socket.queued_bytes() == 0
     }
 
     fn address(&self) -> SocketAddr {

@@ -71,7 +71,6 @@ impl Rests {
         let is_soon = timers[0] < TIMER_GRAIN;
         let soonest = if is_soon { self.by_timers.spend(now, TIMER_GRAIN) } else { Duration::ZERO };
         let [timer, urgent] = timers.map(|it| it.max(soonest));
-        let urgent = urgent.min(core.leaving.look_in());
         let flush_in = core.host.flush_in().saturating_add(began.elapsed());
         let length = self.starvation.length_of(rest, urgent, began).min(flush_in);
         if length > began.elapsed() {

@@ -29,9 +29,11 @@ impl<H: Host> Core<H> {
             }
             StandaloneEvent::Sign(request) => self.sign(request),
             StandaloneEvent::FirstWave(wave) => self.handle_event(Event::FirstWave(wave)),
-            StandaloneEvent::Sent(block) => {
-                self.leaving.push(self.now, block, self.host.mark_sending());
-                self.tell_of_sent_blocks();
+            StandaloneEvent::Sent(block) => self.protocol.alone().seek_holder(self.now, block),
+            // A client may end the process as soon as it is told, and no disk has the block.
+            StandaloneEvent::Reached(block) => {
+                self.waiters.end_block(block.slot, Ok(block));
+                self.handle_event(Event::Sent(block));
             }
             StandaloneEvent::Failed(slot, why) => {
                 self.handle_event(Event::PublishFailed(slot, why))
@@ -49,23 +51,8 @@ impl<H: Host> Core<H> {
         }
     }
 
-    fn tell_of_sent_blocks(&mut self) {
-        while let Some((block, outcome)) =
-            self.leaving.next_outcome(self.now, &self.protocol, &self.host)
-        {
-            match outcome {
-                Ok(()) => {
-                    self.waiters.end_block(block.slot, Ok(block));
-                    self.handle_event(Event::Sent(block));
-                }
-                Err(why) => self.handle_event(Event::PublishFailed(block.slot, why)),
-            }
-        }
-    }
-
-    /// Ends the fetches that nobody waits for, and tells of sent blocks and of a change in readiness.
+    /// Ends the fetches that nobody waits for, and tells of a change in readiness.
     pub(super) fn settle_without_ledger(&mut self) {
-        self.tell_of_sent_blocks();
         let is_abandoned = |_: &BlockRef, waiting: &mut Vec<Replier<Block>>| {
             waiting.retain(|reply| !reply.is_closed());
             waiting.is_empty()

@@ -36,25 +36,45 @@ fn start_all(rig: &Rig) -> Vec<Transport> {
     (0..rig.keys.len()).map(|index| start_with(rig, index, |_| {})).collect()
 }
 
-/// Opens `slot` at all the nodes, and has the first of them publish in it.
-async fn publish_in(nodes: &[Transport], slot: u64, bytes: &[u8]) -> Result<BlockRef, Error> {
+/// Opens `slot` at all the nodes, for the first of them to lead.
+async fn open(nodes: &[Transport], slot: u64) -> Result<&Transport, Error> {
     nodes[0].allow_signing_from(Slot(0)).await?;
     for node in nodes {
         node.open_slot(Slot(slot), nodes[0].key()).await?;
     }
-    nodes[0].publish(Slot(slot), None, bytes.to_vec()).await
+    Ok(&nodes[0])
 }
 
-/// The same in the first slot of the hundred with this `number` that takes the block. A busy machine can spoil a slot.
-async fn publish(nodes: &[Transport], number: u64, bytes: &[u8]) -> Result<BlockRef, Error> {
+async fn publish_in(nodes: &[Transport], slot: u64, bytes: &[u8]) -> Result<BlockRef, Error> {
+    open(nodes, slot).await?.publish(Slot(slot), None, bytes.to_vec()).await
+}
+
+/// The same for a leader that no peer answers.
+async fn broadcast_in(nodes: &[Transport], slot: u64, bytes: &[u8]) -> Result<BlockRef, Error> {
+    open(nodes, slot).await?.broadcast(Slot(slot), None, bytes.to_vec()).await
+}
+
+/// Uses the first slot of the hundred with this `number` that takes the block. A busy machine can spoil a slot.
+async fn in_a_slot(
+    number: u64,
+    give: impl AsyncFn(u64) -> Result<BlockRef, Error>,
+) -> Result<BlockRef, Error> {
     use PublishError::{Backlog, OverCapacity, TooLate};
     for slot in (100 * number..).take(100) {
-        match publish_in(nodes, slot, bytes).await {
+        match give(slot).await {
             Err(Error::Publish(TooLate(_) | OverCapacity(_) | Backlog)) => pause().await,
             outcome => return outcome,
         }
     }
     panic!("no slot took the block")
+}
+
+async fn publish(nodes: &[Transport], number: u64, bytes: &[u8]) -> Result<BlockRef, Error> {
+    in_a_slot(number, async |slot| publish_in(nodes, slot, bytes).await).await
+}
+
+async fn broadcast(nodes: &[Transport], number: u64, bytes: &[u8]) -> Result<BlockRef, Error> {
+    in_a_slot(number, async |slot| broadcast_in(nodes, slot, bytes).await).await
 }
 
 async fn next_block(deliveries: &mut Deliveries) -> Result<Block, Error> {
@@ -159,7 +179,7 @@ fn a_newcomer_fetches_from_a_clients_store_once_that_stops_giving_damaged_copies
     let rig = under_consensus(2);
     run(async {
         let (leader, bytes) = ([start_with(&rig, 0, |_| {})], contents(300_000, 1));
-        let name = publish(&leader, 1, &bytes).await?;
+        let name = broadcast(&leader, 1, &bytes).await?;
         let headers = leader[0].fetch_block(name.id).await?.headers();
         leader[0].shutdown().await;
 
@@ -196,7 +216,7 @@ fn a_store_that_never_answers_does_not_keep_peers_from_what_is_in_memory() {
     let rig = under_consensus(2);
     run(async {
         let leader = [start_with(&rig, 0, |_| {})];
-        let name = publish(&leader, 4, &contents(300_000, 1)).await?;
+        let name = broadcast(&leader, 4, &contents(300_000, 1)).await?;
         let (mut requests, peer) = (leader[0].block_requests().await?, start_with(&rig, 1, |_| {}));
         peer.open_slot(Slot(501), peer.key()).await?;
         for slot in 0..20 {
@@ -254,7 +274,7 @@ fn a_leader_that_gives_two_peers_two_versions_is_reported_by_both_with_a_proof()
     run(async {
         let subscriptions =
             [pairs[0][1].subscribe(None).await?, pairs[1][1].subscribe(None).await?];
-        tokio::try_join!(publish_in(&pairs[0], 1, b"one"), publish_in(&pairs[1], 1, b"two"))?;
+        tokio::try_join!(broadcast_in(&pairs[0], 1, b"one"), broadcast_in(&pairs[1], 1, b"two"))?;
         for mut events in subscriptions {
             let proof = loop {
                 if let Event::Equivocation(proof) = events.next().await?.event {
@@ -398,6 +418,52 @@ fn under_loss_and_restarts_each_steady_node_gets_every_block_once_and_no_vote_tw
     });
 }
 
+/// Loses every shred, as a short queue on the way may. Messages pass.
+struct LosesShreds;
+
+impl Hook for LosesShreds {
+    fn outgoing(&mut self, wire: &mut Wire, transmit: Transmit) {
+        if matches!(transmit.body, kestrel_node::protocol::Body::Message(_)) {
+            wire.send(transmit);
+        }
+    }
+}
+
+// Bug 3000.
+#[test]
+fn publishing_fails_if_no_peer_gets_the_block_and_broadcasting_does_not_wait_for_that() {
+    let rig = under_consensus(3);
+    let leader = start_with(&rig, 0, |it| it.hook = Some(Box::new(LosesShreds)));
+    let nodes = [leader, start_with(&rig, 1, |_| {}), rig.start(2).into()];
+    run(async {
+        let outcome = publish(&nodes, 1, b"lost").await;
+        assert!(matches!(outcome, Err(Error::Publish(PublishError::NotSent(_)))), "{outcome:?}");
+
+        let mut events = nodes[0].subscribe(None).await?;
+        let name = broadcast(&nodes, 2, b"lost too").await?;
+        until(&mut events, &Event::PublishFailed(name.slot, PublishError::NotSent(name.slot)))
+            .await?;
+        Ok(())
+    });
+}
+
+// Bug 3000.
+#[test]
+fn a_peer_has_a_published_block_although_its_leader_stops_at_once() {
+    for later_waves in [true, false] {
+        let mut rig = under_consensus(3);
+        rig.file.protocol.later_waves = later_waves;
+        let leader = start_with(&rig, 0, |it| it.hook = Some(Box::new(Unreliable)));
+        let (nodes, bytes) = ([leader, start_with(&rig, 1, |_| {})], contents(700_000, 1));
+        run(async {
+            let name = publish(&nodes, 1, &bytes).await?;
+            nodes[0].shutdown().await;
+            assert!(nodes[1].fetch_block(name.id).await?.to_vec() == bytes);
+            Ok(())
+        });
+    }
+}
+
 /// Leaves each signature to the test.
 struct HeldSigner(PublicKey, mpsc::UnboundedSender<PendingSignature>);
 
@@ -441,7 +507,7 @@ fn a_broadcast_never_returns_the_id_of_a_block_that_a_spare_with_the_same_key_si
             let sign_once_the_rival_has_come = async {
                 while let Some(pending) = held.recv().await {
                     if pending.request().header.slot == Slot(slot)
-                        && let Ok(rival) = publish_in(&others, slot, b"rival").await
+                        && let Ok(rival) = broadcast_in(&others, slot, b"rival").await
                     {
                         leader.fetch_block(rival.id).await.unwrap();
                         let signature = key.sign(&pending.request().message());

@@ -246,4 +246,6 @@ class Net:
         """If slots follow consensus: opens the slot at the running nodes, and publishes in it."""
         for it in at or [it for it in self.nodes if it.process and it.process.poll() is None]:
             it.call("OpenSlot", slot=slot, lane=lane, leader=leader.key).must()
-        return leader.publish(slot, parent, data, lane).must()
+        # A transport would wait for a peer that has opened the slot.
+        is_alone = at == [leader] and "ledger = false" in leader.top
+        return leader.publish(slot, parent, data, lane, return_when_signed=is_alone).must()

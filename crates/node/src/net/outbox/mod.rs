@@ -11,12 +11,11 @@ mod sender;
 mod tests;
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use kestrel_protocol::{Greeting, ValidatorIndex};
-use kestrel_shred::Slot;
 
 use self::backlog::Backlog;
 pub(crate) use self::backlog::TIME_PER_THREAD;
@@ -48,17 +47,6 @@ enum Destination {
     Address(Ends),
 }
 
-/// A place among the queued datagrams. The default one has been passed.
-#[derive(Default)]
-pub(crate) struct SendMark(Weak<()>);
-
-impl SendMark {
-    /// Whether each datagram between the previous mark and this one has been sent, or counted as lost.
-    pub(crate) fn is_passed(&self) -> bool {
-        self.0.strong_count() == 0
-    }
-}
-
 /// The datagrams of one thread's current turn, and its way to the node's backlog.
 ///
 /// Dropping the node's last one sends what waits, since callers may have been told that it has left.
@@ -71,7 +59,6 @@ pub(crate) struct Outbox {
     ordinary: OpenPile,
     sender: Sender,
     backlog: Arc<Backlog>,
-    next_mark: Arc<()>,
 }
 
 impl Outbox {
@@ -85,8 +72,8 @@ impl Outbox {
     }
 
     fn with(sender: Sender, backlog: Arc<Backlog>) -> Self {
-        let (addresses, answering, express, ordinary, next_mark) = Default::default();
-        Self { addresses, answering, express, ordinary, sender, backlog, next_mark }
+        let (addresses, answering, express, ordinary) = Default::default();
+        Self { addresses, answering, express, ordinary, sender, backlog }
     }
 
     /// Says which threads [help](Self::help) when they are woken.
@@ -128,16 +115,6 @@ impl Outbox {
         pile.push(to, datagrams);
     }
 
-    /// Sets a mark after this turn's datagrams.
-    pub(crate) fn mark(&self) -> SendMark {
-        SendMark(Arc::downgrade(&self.next_mark))
-    }
-
-    /// Whether a shred of the first wave of `slot` has lately been dropped for want of room.
-    pub(crate) fn has_dropped_wave(&self, slot: Slot) -> bool {
-        self.sender.counters.dropped_waves().contains(&slot)
-    }
-
     /// Sends the express datagrams. It sends the others too if that takes no longer than `own_time` and none wait that
     /// they could overtake. What is left joins the backlog.
     pub(crate) fn flush(&mut self, own_time: impl FnOnce(&Self) -> Duration) {
@@ -156,9 +133,7 @@ impl Outbox {
             if unsent.is_empty() {
                 open.clear();
             } else {
-                let mut pile = open.take();
-                pile._before_mark = Some(self.next_mark.clone());
-                self.backlog.push(&self.sender, pile, unsent);
+                self.backlog.push(&self.sender, open.take(), unsent);
                 has_queued = true;
             }
         }
@@ -167,9 +142,6 @@ impl Outbox {
                 && self.backlog.send_next(&mut self.sender)
             {}
             self.backlog.call_helper();
-        }
-        if Arc::weak_count(&self.next_mark) > 0 {
-            self.next_mark = Arc::default();
         }
     }
 

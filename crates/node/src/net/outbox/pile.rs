@@ -50,13 +50,6 @@ impl Datagrams {
         }
     }
 
-    /// Each of them, or `None` for one that is not the protocol's.
-    pub(super) fn singly(&self) -> Vec<Option<Train>> {
-        let Self::Train(train) = self else { return vec![None] };
-        let mut rest = train.clone();
-        std::iter::from_fn(|| rest.split_first()).map(Some).collect()
-    }
-
     fn write_to(&self, out: &mut Vec<u8>) {
         match self {
             Self::Train(train) => train.write_to(out),
@@ -105,8 +98,6 @@ pub(super) struct Pile {
     pub(super) addresses: Arc<[SocketAddr]>,
     /// Each has the place of the next one of its batch.
     entries: Vec<(Datagrams, Option<usize>)>,
-    /// Keeps the next mark from being passed while this pile waits.
-    pub(super) _before_mark: Option<Arc<()>>,
 }
 
 impl Pile {

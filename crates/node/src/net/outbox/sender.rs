@@ -1,23 +1,18 @@
 //! Writing a pile's datagrams out, with their MACs, and giving them to the kernel in batched system calls.
 
-use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, Mutex, MutexGuard};
 
 use arrayvec::ArrayVec;
-use kestrel_protocol::{Body, MAX_DATAGRAM_BYTES};
-use kestrel_shred::Slot;
+use kestrel_protocol::MAX_DATAGRAM_BYTES;
 
-use super::pile::{Batch, Datagrams, Pile};
+use super::pile::{Batch, Pile};
 use crate::net::message::{BATCH, GsoBatch};
 use crate::net::socket::Socket;
 
 /// A system call is made once this much has been written out, so that the kernel finds it in the core's cache.
 const STAGED_BYTES: usize = 2 * BATCH * MAX_DATAGRAM_BYTES;
-
-/// How many slots with dropped shreds are remembered. That is several seconds of the shortest slots with most lanes.
-const DROPPED_WAVES_KEPT: usize = 1 << 17;
 
 #[derive(Default)]
 pub(super) struct SendCounters {
@@ -27,14 +22,6 @@ pub(super) struct SendCounters {
     pub(super) gso_refusals: AtomicU64,
     pub(super) dropped: AtomicU64,
     pub(super) errors: AtomicU64,
-    dropped_waves: Mutex<BTreeSet<Slot>>,
-}
-
-impl SendCounters {
-    /// The latest slots of whose first waves a shred was dropped.
-    pub(super) fn dropped_waves(&self) -> MutexGuard<'_, BTreeSet<Slot>> {
-        self.dropped_waves.lock().expect("no holder panics")
-    }
 }
 
 fn add(counter: &AtomicU64, amount: usize) {
@@ -107,13 +94,6 @@ impl Sender {
     pub(super) fn give_up(&self, pile: &Pile, unsent: Unsent) {
         let datagrams: usize = unsent.batches(pile).map(|batch| batch.datagrams).sum();
         add(&self.counters.dropped, datagrams - unsent.skipped);
-        let entries = unsent.batches(pile).flat_map(|batch| pile.entries_of(batch));
-        let dropped = entries.flat_map(Datagrams::singly).skip(unsent.skipped).flatten();
-        let mut waves = self.counters.dropped_waves();
-        dropped.for_each(|it| waves.extend(it.bodies().filter_map(Body::first_wave)));
-        while waves.len() > DROPPED_WAVES_KEPT {
-            waves.pop_first();
-        }
     }
 
     fn send_some(&mut self, call: &impl Call, pile: &Pile, unsent: Unsent) -> usize {

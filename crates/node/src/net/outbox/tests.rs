@@ -287,20 +287,3 @@ fn what_waits_at_a_stop_is_sent() {
     drop(last);
     assert_eq!(counters.packets.load(Relaxed), 1000);
 }
-
-// Bug 1624.
-#[test]
-fn a_mark_is_passed_once_the_datagrams_before_it_have_left() {
-    let peer = bind();
-    let (mut outbox, to) = outbox_for(&peer);
-    let marks = [TIME_PER_THREAD, Duration::ZERO, Duration::ZERO].map(|own_time| {
-        outbox.push_for_member(to, shred(1400));
-        let mark = outbox.mark();
-        assert!(!mark.is_passed());
-        outbox.flush(|_| own_time);
-        mark
-    });
-    assert_eq!(marks.each_ref().map(SendMark::is_passed), [true, false, false]);
-    assert!(outbox.backlog.send_next(&mut outbox.sender));
-    assert_eq!(marks.each_ref().map(SendMark::is_passed), [true, true, false]);
-}
