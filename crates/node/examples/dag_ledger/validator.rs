@@ -160,14 +160,19 @@ impl Validator {
         self.floor = slot.next();
 
         let parent = self.dag.tips[me].map(|id| self.node.lanes().block(id));
-        let publish = async |node: &Transport, payee: &str| {
+        let paying = |payee: &str| {
             let mut bytes =
                 format!("{:TEXT_BYTES$}", format!("{me} pays {payee} {slot}")).into_bytes();
             bytes.extend(references.iter().flat_map(|id| self.tally.certificate(id)));
-            node.lane(Lane(me as u8))?.publish(slot, parent, bytes).await
+            bytes
         };
-        let cheat = async { publish(self.twin.as_ref()?, "eve").await.ok() };
-        let (block, rival) = tokio::join!(publish(&self.node, "bob"), cheat);
+        let lane = Lane(me as u8);
+        // The peers answer only the first node, so the twin cannot wait for their word.
+        let cheat = async {
+            self.twin.as_ref()?.lane(lane).ok()?.broadcast(slot, parent, paying("eve")).await.ok()
+        };
+        let node = self.node.lane(lane)?;
+        let (block, rival) = tokio::join!(node.publish(slot, parent, paying("bob")), cheat);
         self.rival = rival.map(|it| it.id);
         match block {
             Ok(block) => self.own.save(me, height, sign(me, block.id))?,
