@@ -32,3 +32,6 @@ At first a new process lost its longer rests too. `a_node_that_restarts_near_the
 That is a node without the processor to spare, as in [bug 725](725-a-busy-node-hardly-caught-up.md). A transport there still loses blocks that its peers keep only in memory.
 
 Two later runs of the sixteen transports at 24 MB/s, with a release build on five cores, could not tell. Other work ran beside them, and the other nodes had only 83 and 98% of their deliveries on time.
+
+**The loss is now reported.** A transport fetched such a block in silence for as long as its client waited. It now names the slot in its status as `unserved_slot` after 10 s, and warns in its log, as a full node does.
+The test is `a_transport_reports_a_block_that_it_fetches_and_no_peer_has`. It names one slot at a time, and only of blocks that the client has asked for. It does not catch up any faster.

@@ -22,7 +22,8 @@ const MAX_LISTED_LEADER_SLOTS: usize = 16;
 
 /// What to do about a [`Status::unserved_slot`].
 pub const UNSERVED_ADVICE: &str = "check the block's id and the network, and give the node an upstream \
-                                   that has the block, or the present epoch";
+                                   that has the block, or the present epoch; if its peers have no \
+                                   ledger, one must serve the block from its client's store";
 
 /// A node's state at one instant. With several lanes, its root, start, tip and leader slots are those of
 /// the handle's [lane](crate::Node::lane). If that has none, they are the latest or the next of any lane.
@@ -180,7 +181,7 @@ impl Status {
             disk_fault: ledger.is_some_and(Protocol::has_disk_fault),
             signer_fault: broadcast.signer_fault().cloned(),
             signing_floor: ledger.map_or(broadcast.signing_floor(), Protocol::signing_floor),
-            unserved_slot: ledger.and_then(|it| it.unserved_slot(now)).in_slots(view.lanes),
+            unserved_slot: broadcast.fetcher.search().unserved(now).in_slots(view.lanes),
             warnings: Vec::new(),
             root: latest(|it| it.root),
             start: latest(|it| it.start),
