@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use crossbeam_channel::{Receiver, Sender};
-use kestrel_protocol::{Asked, BlockSource, Cluster, Excerpt, Reply, Uncached};
+use kestrel_protocol::{Asked, BlockSource, Cluster, Compute, Excerpt, Reply, Uncached};
 use kestrel_shred::{BlockId, ClusterId, Lane, Lanes, Set, SetId, SignedHeader, Slot};
 use lru::LruCache;
 use tokio::sync::mpsc;
@@ -16,15 +16,19 @@ use tokio::sync::mpsc;
 use crate::block::Block;
 use crate::error::Error;
 
-/// The most requests of peers that wait for the client. Others are refused, which leaves the node's budget of open
-/// requests to those that memory can answer.
+/// The most slots for which the client's answer is awaited. So many requests of peers may wait with them, beyond one
+/// for each. Others are refused, which leaves the node's budget of open requests to those that memory can answer.
 pub const MAX_OPEN_BLOCK_REQUESTS: usize = 16;
 
 /// How long the client has to answer, and for how long its answer is then used. A peer asks for each set apart.
 const PATIENCE: Duration = Duration::from_secs(1);
 
-/// For how many slots an answer is kept.
+/// A client that answers in order may take any time, unless it gives no answer at all for this long.
+const LONGEST_SILENCE: Duration = Duration::from_secs(5);
+
+/// For how many slots an answer is kept, and how many of the latest blocks of each.
 const KEPT_SLOTS: usize = 8;
+const KEPT_COPIES: usize = 64;
 
 /// Peers want the blocks of a slot. Dropping the request says that there are none.
 #[derive(Debug)]
@@ -62,6 +66,7 @@ impl Drop for BlockRequest {
 pub struct BlockRequests {
     queue: mpsc::Receiver<Result<BlockRequest, Error>>,
     end: Error,
+    jobs: Sender<Job>,
 }
 
 impl BlockRequests {
@@ -72,6 +77,11 @@ impl BlockRequests {
     pub async fn next(&mut self) -> Result<BlockRequest, Error> {
         let next = self.queue.recv().await.unwrap_or_else(|| Err(self.end.clone()));
         next.inspect_err(|error| self.end = error.clone())
+    }
+
+    /// Adds a block to an answer that has been given or is overdue.
+    pub fn add(&self, block: Block) {
+        let _ = self.jobs.send(Job::Found(block.sets[0].header().slot, vec![block]));
     }
 }
 
@@ -99,7 +109,8 @@ impl Serving {
             lanes: cluster.lanes(),
             jobs: jobs.clone(),
             client: None,
-            waiting: BTreeMap::new(),
+            open: BTreeMap::new(),
+            heard_at: Instant::now(),
             found: LruCache::new(KEPT_SLOTS.try_into().expect("it is not zero")),
             report: Box::new(report),
         };
@@ -116,7 +127,7 @@ impl Serving {
         // The extra place is for the error that ends the queue.
         let (client, queue) = mpsc::channel(MAX_OPEN_BLOCK_REQUESTS + 1);
         let _ = self.0.send(Job::UseClient(client));
-        BlockRequests { queue, end: Error::Stopped }
+        BlockRequests { queue, end: Error::Stopped, jobs: self.0.clone() }
     }
 }
 
@@ -126,13 +137,23 @@ impl Drop for Serving {
     }
 }
 
+struct Open {
+    asked_at: Instant,
+    /// Whether the client has answered a later request, and so may have passed over this one.
+    is_overtaken: bool,
+    /// The peers' requests that wait for the answer. After [`PATIENCE`] only the latest does.
+    waiting: Vec<Asked>,
+}
+
 struct Server {
     cluster: ClusterId,
     lanes: Lanes,
     jobs: Sender<Job>,
     client: Option<Client>,
-    /// The slots for which the client has been asked, each with when, and the requests that wait for it.
-    waiting: BTreeMap<Slot, (Instant, Vec<Asked>)>,
+    /// The slots for which the client has been asked, and has yet to answer.
+    open: BTreeMap<Slot, Open>,
+    /// When it last answered.
+    heard_at: Instant,
     found: LruCache<Slot, Found>,
     report: Box<dyn Fn(Reply) + Send>,
 }
@@ -140,7 +161,7 @@ struct Server {
 impl Server {
     fn run(mut self, queue: Receiver<Job>) {
         loop {
-            let is_idle = self.waiting.is_empty() && self.found.is_empty();
+            let is_idle = self.open.is_empty() && self.found.is_empty();
             match queue.recv_timeout(if is_idle { Duration::MAX } else { PATIENCE / 4 }) {
                 Ok(Job::Answer(asked, Some(mut excerpt))) => {
                     (self.report)(asked.answer(&mut excerpt, &Uncached))
@@ -150,6 +171,7 @@ impl Server {
                 Ok(Job::UseClient(client)) => {
                     if let Some(former) = self.client.replace(client) {
                         let _ = former.try_send(Err(Error::Replaced));
+                        self.give_up(|_| true);
                     }
                 }
                 Ok(Job::Stop) => return,
@@ -161,13 +183,15 @@ impl Server {
 
     fn answer_from_client(&mut self, asked: Asked) {
         let place = asked.slot;
-        let open: usize = self.waiting.values().map(|(_, requests)| requests.len()).sum();
+        let waiting: usize = self.open.values().map(|it| it.waiting.len()).sum();
+        let has_room = waiting < self.open.len() + MAX_OPEN_BLOCK_REQUESTS;
         if let Some(found) = self.found.peek_mut(&place) {
             (self.report)(asked.answer(found, &Uncached));
-        } else if open < MAX_OPEN_BLOCK_REQUESTS
-            && (self.waiting.contains_key(&place) || self.ask_client(place))
-        {
-            self.waiting.entry(place).or_insert((Instant::now(), Vec::new())).1.push(asked);
+        } else if let Some(open) = self.open.get_mut(&place) {
+            if has_room { open.waiting.push(asked) } else { (self.report)(asked.put_off()) }
+        } else if self.open.len() < MAX_OPEN_BLOCK_REQUESTS && self.ask_client(place) {
+            let open = Open { asked_at: Instant::now(), is_overtaken: false, waiting: vec![asked] };
+            self.open.insert(place, open);
         } else {
             (self.report)(asked.put_off());
         }
@@ -185,12 +209,16 @@ impl Server {
             .is_some_and(|it| it.capacity() > 1 && it.try_send(Ok(request())).is_ok())
     }
 
-    /// A late answer is kept too, since the peer will ask again.
+    /// A late or further answer is kept too, since the peer will ask again.
     fn take_blocks(&mut self, place: Slot, mut blocks: Vec<Block>) {
         blocks.retain(|block| block.sets[0].header().slot == place);
-        let mut found = Found { cluster: self.cluster, at: Instant::now(), blocks };
-        for asked in self.waiting.remove(&place).into_iter().flat_map(|(_, requests)| requests) {
-            (self.report)(asked.answer(&mut found, &Uncached));
+        blocks.splice(..0, self.found.pop(&place).into_iter().flat_map(|it| it.blocks));
+        blocks.drain(..blocks.len().saturating_sub(KEPT_COPIES));
+        let mut found = Found { cluster: self.cluster, came_at: Instant::now(), blocks };
+        if let Some(Open { asked_at, waiting, .. }) = self.open.remove(&place) {
+            self.heard_at = Instant::now();
+            self.open.values_mut().for_each(|it| it.is_overtaken |= it.asked_at < asked_at);
+            waiting.into_iter().for_each(|it| (self.report)(it.answer(&mut found, &Uncached)));
         }
         if !found.blocks.is_empty() {
             self.found.put(place, found);
@@ -198,36 +226,55 @@ impl Server {
     }
 
     fn expire(&mut self) {
-        for (_, (_, requests)) in self.waiting.extract_if(.., |_, it| it.0.elapsed() > PATIENCE) {
-            requests.into_iter().for_each(|asked| (self.report)(asked.put_off()));
+        let is_overdue = |it: &Open| it.asked_at.elapsed() > PATIENCE;
+        let heard_at = self.heard_at;
+        self.give_up(|it| {
+            (is_overdue(it) && it.is_overtaken)
+                || it.asked_at.max(heard_at).elapsed() > LONGEST_SILENCE
+        });
+        for Open { waiting, .. } in self.open.values_mut().filter(|it| is_overdue(it)) {
+            waiting.drain(..waiting.len() - 1).for_each(|asked| (self.report)(asked.put_off()));
         }
-        while self.found.peek_lru().is_some_and(|(_, found)| found.at.elapsed() > PATIENCE) {
+        while self.found.peek_lru().is_some_and(|(_, found)| found.came_at.elapsed() > PATIENCE) {
             self.found.pop_lru();
         }
+    }
+
+    fn give_up(&mut self, is_lost: impl Fn(&Open) -> bool) {
+        let lost = self.open.extract_if(.., |_, it| is_lost(it));
+        lost.flat_map(|(_, it)| it.waiting).for_each(|asked| (self.report)(asked.put_off()));
     }
 }
 
 /// The client's blocks of one slot.
 struct Found {
     cluster: ClusterId,
-    at: Instant,
+    came_at: Instant,
     blocks: Vec<Block>,
 }
 
 impl Found {
-    fn find(&self, id: SetId) -> Option<&Set> {
-        self.blocks.iter().flat_map(|block| &*block.sets).find(|set| set.header().id() == id)
+    fn copies(&self, id: SetId) -> impl Iterator<Item = &Set> {
+        self.blocks.iter().flat_map(|block| &*block.sets).filter(move |set| set.header().id() == id)
     }
 }
 
 impl BlockSource for Found {
-    /// A peer would hold a bad signature against this node. The bytes are checked as the set is coded.
+    /// A peer would hold a bad signature against this node. The bytes are checked as the set is coded, so they are
+    /// checked here only if there is another copy to turn to.
     fn set(&mut self, _: Slot, id: SetId) -> Option<Set> {
-        self.find(id).filter(|set| set.header().verify(self.cluster).is_ok()).cloned()
+        let mut signed =
+            self.copies(id).filter(|set| set.header().verify(self.cluster).is_ok()).peekable();
+        while let Some(set) = signed.next() {
+            if signed.peek().is_none() || Uncached.encode(set).is_ok() {
+                return Some(set.clone());
+            }
+        }
+        None
     }
 
     fn header(&mut self, _: Slot, id: SetId) -> Option<SignedHeader> {
-        self.find(id).map(|set| *set.header())
+        self.copies(id).next().map(|set| *set.header())
     }
 
     fn blocks(&mut self, _: Slot) -> Vec<BlockId> {

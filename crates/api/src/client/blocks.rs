@@ -63,8 +63,11 @@ impl BlockRequests {
             data: block.to_vec().into(),
         };
         let request = Some(proto::BlockRequest { slot: slot.0, lane: lane.0.into() });
-        let blocks = blocks.iter().map(stored).collect();
-        let _ = self.answers.send(proto::StoredBlocks { request, blocks }).await;
+        // One block always fits a message, and two may not.
+        for blocks in blocks.chunks(1).chain(blocks.is_empty().then_some(blocks)) {
+            let blocks = blocks.iter().map(stored).collect();
+            let _ = self.answers.send(proto::StoredBlocks { request, blocks }).await;
+        }
     }
 }
 

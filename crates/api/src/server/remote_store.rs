@@ -12,7 +12,7 @@ use crate::proto::{self, StoredBlocks};
 pub(super) struct RemoteStore {
     answers: Streaming<StoredBlocks>,
     requests: BlockRequests,
-    /// The oldest comes first. The node has given up on any beyond its limit.
+    /// The oldest comes first. Some are those that the node has given up on.
     unanswered: VecDeque<BlockRequest>,
 }
 
@@ -37,7 +37,7 @@ impl RemoteStore {
                     None => return Ok(None),
                 },
                 request = self.requests.next() => {
-                    if self.unanswered.len() == MAX_OPEN_BLOCK_REQUESTS {
+                    if self.unanswered.len() == 2 * MAX_OPEN_BLOCK_REQUESTS {
                         self.unanswered.pop_front();
                     }
                     self.unanswered.push_back(request.map_err(refusal)?);
@@ -58,8 +58,9 @@ impl RemoteStore {
             Block::from_parts(&block.headers, block.data).inspect_err(warn).ok()
         });
         let at = self.unanswered.iter().position(|it| message(it) == asked);
-        if let Some(request) = at.and_then(|at| self.unanswered.remove(at)) {
-            request.answer(sound);
+        match at.and_then(|at| self.unanswered.remove(at)) {
+            Some(request) => request.answer(sound),
+            None => sound.for_each(|block| self.requests.add(block)),
         }
         Ok(())
     }

@@ -1,6 +1,7 @@
 //! `kestrel node` without a ledger, through the API and the command.
 
 use kestrel_api::{Client, Code};
+use kestrel_node::shred::Shredder;
 use kestrel_node::{Block, BlockRef, Delivery, Slot};
 use rustix::process::Signal;
 
@@ -56,6 +57,30 @@ async fn after_every_node_is_killed_a_block_comes_back_from_what_a_client_kept()
     let mut files = Vec::from_iter(files.map(|file| file.unwrap().file_name()));
     files.sort();
     assert_eq!(files, ["api.token", "log", "node.key", "node.toml"]);
+}
+
+// Bug 3532.
+#[tokio::test]
+async fn a_store_serves_a_slot_whose_versions_do_not_fit_one_message() {
+    let (net, clients) = launch(2).await;
+    let cluster = kestrel_node::read_validator_file(&net.path("validators.toml")).unwrap();
+    let key = kestrel_node::read_key_file(&net.path("node-0/node.key")).unwrap();
+    let versions = [1, 2, 3, 4, 5].map(|byte| {
+        let (bytes, coding) = (vec![byte; 8_000_000], cluster.settings().coding);
+        let shredder = Shredder::new(cluster.id(), key.clone(), coding, Slot(1), None);
+        let headers = shredder.sets(&bytes).flat_map(|it| it.header().to_signed_bytes());
+        Block::from_parts(&Vec::from_iter([1, 0].into_iter().chain(headers)), bytes).unwrap()
+    });
+    let mut requests = clients[0].block_requests().await.unwrap();
+    let serve = async {
+        loop {
+            let request = requests.next().await.unwrap();
+            requests.answer(request, &versions).await;
+        }
+    };
+    let fetch = patiently(clients[1].fetch_block(versions[4].info().block.id));
+    let fetched = tokio::select! { block = fetch => block.unwrap(), never = serve => never };
+    assert!(fetched == versions[4]);
 }
 
 #[tokio::test]

@@ -211,6 +211,92 @@ fn a_newcomer_fetches_from_a_clients_store_once_that_stops_giving_damaged_copies
     });
 }
 
+/// Blocks of the first validator that no running node has.
+async fn stored_blocks(rig: &Rig, count: u64) -> Result<Vec<Block>, Error> {
+    let (leader, mut blocks) = ([start_with(rig, 0, |_| {})], Vec::new());
+    for number in 1..=count {
+        let name = broadcast(&leader, number, &contents(1000, number as u8)).await?;
+        blocks.push(leader[0].fetch_block(name.id).await?);
+    }
+    leader[0].shutdown().await;
+    Ok(blocks)
+}
+
+// Bug 3530.
+#[test]
+fn damaged_copies_in_a_store_do_not_hide_a_sound_one() {
+    let rig = under_consensus(2);
+    run(async {
+        let sound = stored_blocks(&rig, 1).await?.remove(0);
+        let mut copies = [(); 3].map(|()| (sound.headers(), sound.to_vec()));
+        *copies[0].0.last_mut().unwrap() ^= 1;
+        *copies[1].1.last_mut().unwrap() ^= 1;
+        let copies = copies.map(|(headers, bytes)| Block::from_parts(&headers, bytes).unwrap());
+        let nodes = start_all(&rig);
+        let mut requests = nodes[0].block_requests().await?;
+        let serve = async {
+            for _ in 0..10 {
+                requests.next().await?.answer(copies.clone());
+            }
+            panic!("the store has given the sound copy ten times")
+        };
+        let fetch = nodes[1].fetch_block(sound.info().block.id);
+        assert!(tokio::select! { block = fetch => block, end = serve => end }? == sound);
+        Ok(())
+    });
+}
+
+// Bug 3533.
+#[test]
+fn a_store_that_is_slow_is_not_asked_again_for_what_it_has_yet_to_answer() {
+    let rig = under_consensus(2);
+    run(async {
+        let blocks = stored_blocks(&rig, 20).await?;
+        let nodes = start_all(&rig);
+        nodes[1].open_slot(Slot(5000), nodes[1].key()).await?;
+        let mut requests = nodes[0].block_requests().await?;
+        let fetches = tokio::task::JoinSet::from_iter(blocks.iter().map(|block| {
+            let (node, id) = (nodes[1].clone(), block.info().block.id);
+            async move { node.fetch_block(id).await.map(drop) }
+        }));
+        let serve = async {
+            let mut queue = std::collections::VecDeque::<kestrel_node::BlockRequest>::new();
+            let mut reads = tokio::time::interval(Duration::from_millis(150));
+            loop {
+                tokio::select! {
+                    request = requests.next() => {
+                        let request = request?;
+                        assert!(queue.iter().all(|it| it.slot() != request.slot()), "asked twice");
+                        queue.push_back(request);
+                    }
+                    _ = reads.tick() => if let Some(request) = queue.pop_front() {
+                        let slot = request.slot();
+                        request.answer(blocks.iter().find(|it| it.info().block.slot == slot).cloned());
+                    }
+                }
+            }
+        };
+        tokio::select! { all = fetches.join_all() => all.into_iter().collect(), end = serve => end }
+    });
+}
+
+// Bug 2002.
+#[test]
+fn a_transport_reports_a_block_that_it_fetches_and_no_peer_has() {
+    let rig = under_consensus(2);
+    run(async {
+        let name = stored_blocks(&rig, 1).await?[0].info().block;
+        let nodes = start_all(&rig);
+        let reported = async {
+            while nodes[1].status().await?.unserved_slot != Some(name.slot) {
+                pause().await;
+            }
+            Ok(())
+        };
+        tokio::select! { end = reported => end, it = nodes[1].fetch_block(name.id) => panic!("{it:?}") }
+    });
+}
+
 #[test]
 fn a_store_that_never_answers_does_not_keep_peers_from_what_is_in_memory() {
     let rig = under_consensus(2);

@@ -1,10 +1,10 @@
-"""A store whose versions of one slot add up to over 33 MiB can serve none of them, and each request for that slot ends its call.
+"""A store whose versions of one slot add up to over 33 MiB cannot serve all of them, in one message or in several.
 
 A leader signs five versions of a slot, each of the default largest size. The store has them all.
-It answers with every block that it holds of that slot, and calls `ServeBlocks` again whenever that ends.
-A peer calls `FetchBlock` for the first version.
+It answers with every block that it holds of that slot, one in each message, and calls `ServeBlocks` again whenever that ends.
+A peer calls `FetchBlock` for the last version.
 
-    --control   the leader signs four versions
+    --control   the leader signs one version
 """
 
 import os
@@ -22,7 +22,7 @@ def fetch(node, block, seconds):
 def main():
     holder, peer = cluster("--nodes", 2, "--consensus-slots", "--no-ledger")
     blocks, copies, endings = [], [], []
-    for _ in range(4 if CONTROL else 5):
+    for _ in range(1 if CONTROL else 5):
         holder.start().allow_signing(0)
         holder.open_slot(1, holder)
         blocks.append(holder.publish(1, None, os.urandom(8_000_000), when_signed=True))
@@ -33,7 +33,8 @@ def main():
     def serve():
         answers = queue.SimpleQueue()
         for request in holder.open("ServeBlocks", iter(answers.get, None)):
-            answers.put(pb.StoredBlocks(request=request, blocks=copies if request.slot == 1 else []))
+            for blocks in [[it] for it in copies] if request.slot == 1 else [[]]:
+                answers.put(pb.StoredBlocks(request=request, blocks=blocks))
 
     def keep_serving():
         while True:
@@ -41,7 +42,7 @@ def main():
             time.sleep(0.05)
 
     background(keep_serving)
-    result = outcome(lambda: fetch(peer, blocks[0], 20) == copies[0])
+    result = outcome(lambda: fetch(peer, blocks[-1], 20) == copies[-1])
     print(f"FetchBlock: {result}; ServeBlocks has ended {len(endings)} times: {set(endings)}")
     if result != ("OK", True):
         return "in 20 s, a peer does not get a block that the store has and gives"

@@ -26,7 +26,7 @@ def main():
     chain, store = [None], {}
     for slot in range(1, BLOCKS + 1):
         holder.open_slot(slot, holder)
-        chain.append(holder.publish(slot, chain[-1], os.urandom(300_000)))
+        chain.append(holder.publish(slot, chain[-1], os.urandom(300_000), when_signed=True))
         store[slot] = [fetch(holder, chain[-1], 10)]
     holder.stop()
     for node in holder, peer:

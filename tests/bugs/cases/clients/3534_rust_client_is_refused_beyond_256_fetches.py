@@ -43,7 +43,7 @@ def main():
     chain = [None]
     for slot in range(1, 201 if CONTROL else 401):
         holder.open_slot(slot, holder)
-        chain.append(holder.publish(slot, chain[-1], os.urandom(1000)))
+        chain.append(holder.publish(slot, chain[-1], os.urandom(1000), when_signed=True))
     node.start().listen(1)
     holder.process.send_signal(signal.SIGSTOP)
     command = [program, node.token[0][1].split()[1], *(it.id.hex() for it in chain[1:])]

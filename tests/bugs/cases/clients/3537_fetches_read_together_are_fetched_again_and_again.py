@@ -21,7 +21,7 @@ def main():
     chain = [None]
     for slot in range(1, BLOCKS + 1):
         holder.open_slot(slot, holder)
-        chain.append(holder.publish(slot, chain[-1], os.urandom(SIZE)))
+        chain.append(holder.publish(slot, chain[-1], os.urandom(SIZE), when_signed=True))
     node.start()
     for it in holder, node:
         it.open_slot(1000, holder)

@@ -29,7 +29,7 @@ def main():
     chain, store = [None], {}
     for slot in range(1, BLOCKS + 1):
         holder.open_slot(slot, holder)
-        chain.append(holder.publish(slot, chain[-1], os.urandom(SIZE)))
+        chain.append(holder.publish(slot, chain[-1], os.urandom(SIZE), when_signed=True))
         store[slot] = [fetch(holder, chain[-1])]
     holder.stop()
     for node in holder, *peers:
