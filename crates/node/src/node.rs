@@ -160,7 +160,7 @@ impl Node {
     ///
     /// Unlike a subscription, this repeats nothing, and may be read as slowly as the caller likes. The blocks of
     /// different lanes come in no fixed order. It fails with [`Error::BeforeStart`] rather than leave out a
-    /// [forgotten](Self::forget_before) block, unless `from` is 0 and it has yet to give a block of that lane.
+    /// [forgotten](Self::forget_before) block, even if `from` is 0.
     pub fn rooted_chain(&self, from: Slot) -> RootedChain {
         RootedChain::new(self.mailer().clone(), self.view, from)
     }

@@ -281,6 +281,8 @@ impl Transport {
     /// Lanes take turns in a replay. A long run of missing slots after a lane's root comes among the live events.
     ///
     /// If `from` is not 0, and the node's start leaves out a rooted block after it, the replay begins with [`Error::BeforeStart`].
+    /// So it does from slot 0, if the node has forgotten the start's parent. If that block is in the slot `from` itself, the replay
+    /// has only its [`Event::Rooted`](crate::Event::Rooted). To accept a gap, subscribe from the start that the error names.
     /// Any replay ends with that error if the node [forgets](crate::Node::forget_before) a block that it has yet to give.
     ///
     /// A replay needs the ledger. A subscriber that falls 4,096 events behind is cut off with [`Error::Lagged`].
@@ -288,13 +290,19 @@ impl Transport {
         let has_seen_root = from > Some(Slot(0));
         let places = from.into_iter().flat_map(|slot| self.view.places(slot));
         let from = places
-            .map(|from| Resume { from, has_seen_root, has_followed: has_seen_root })
+            .map(|from| Resume {
+                from,
+                has_seen_root,
+                has_followed: has_seen_root,
+                is_by_slot: true,
+            })
             .collect();
         self.mailer().call(|reply| Command::Subscribe(self.view, from, reply)).await
     }
 
     /// Like [`Self::subscribe`], but replays each lane from its own tip in `cut`. Resume with the last root that
-    /// you saw in each lane, and `None` for a lane in which you saw none. Only a cut without any tip accepts any start.
+    /// you saw in each lane, and `None` for a lane in which you saw none. Only a cut without any tip accepts a late start, and none
+    /// accepts forgotten blocks.
     pub async fn subscribe_from_cut(&self, cut: &[Option<BlockId>]) -> Result<Subscription, Error> {
         let cut = blocks_of(cut);
         RootError::check_cut(self.lanes(), &cut).map_err(|it| it.in_slots(self.lanes()))?;
@@ -305,6 +313,7 @@ impl Transport {
                 from,
                 has_seen_root: tip.is_some(),
                 has_followed: cut.iter().any(Option::is_some),
+                is_by_slot: false,
             }
         };
         let from = self.view.shown().map(first).collect();

@@ -17,6 +17,13 @@ impl NodeModel {
             && root.is_some_and(|root| slot < root.slot)
     }
 
+    /// The first slot that a replay may call missing: that of the start, or the one after its parent if that is forgotten.
+    pub(super) fn first_replayed_slot(&self, ledger: &Ledger) -> Slot {
+        let gone = self.stored.first.and_then(|first| ledger.parent(first));
+        let gone = gone.filter(|it| self.may_have_forgotten(it.slot));
+        gone.map_or(self.start_slot(ledger), |it| it.slot.next())
+    }
+
     /// Checks the answer to `forget_before`, for the first place of a slot. `roots` has the latest root of any lane
     /// when the call was made, and when it returned. `own_root` was this lane's when it was made.
     pub fn check_forget(

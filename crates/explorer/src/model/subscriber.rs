@@ -42,6 +42,8 @@ pub struct Cursor {
     next: Vec<usize>,
     /// The node's start when the subscription was made, and the slots in which it had a block.
     start_slot: Slot,
+    /// The node had then forgotten the slots before this one.
+    kept_from: Slot,
     held: BTreeSet<Slot>,
 }
 
@@ -52,7 +54,8 @@ impl Cursor {
         let held = blocks.filter(|&&block| node.must_hold(ledger, block));
         Self {
             next: vec![node.running.events.len()],
-            start_slot: node.start_slot(ledger),
+            start_slot: node.first_replayed_slot(ledger),
+            kept_from: node.stored.kept_from,
             held: held.map(|block| block.slot).collect(),
         }
     }
@@ -60,6 +63,13 @@ impl Cursor {
     /// Notes that the subscription has been made.
     pub fn begin(&mut self, node: &NodeModel) {
         self.next = RangeInclusive::new(self.next[0], node.running.events.len()).collect();
+    }
+
+    /// Checks the first root of a subscriber that has seen none, and has not been told of a gap.
+    pub fn check_first_root(&self, ledger: &Ledger, root: BlockRef) -> Checked {
+        let is_whole = ledger.parent(root).is_none_or(|it| it.slot >= self.kept_from);
+        require!(is_whole, "skips forgotten blocks in silence", "before {root}");
+        Ok(())
     }
 
     /// Checks that a live event is the next one of the node's, and that a replayed event is true.
@@ -115,6 +125,11 @@ impl Subscriber {
         self.skip_roots();
     }
 
+    /// Takes a root that comes alone for one whose block is forgotten.
+    pub fn accept_forgotten_root(&mut self, root: BlockRef) {
+        self.held.insert(root);
+    }
+
     /// Takes in an event, which it may have had before.
     pub fn learn(&mut self, ledger: &Ledger, event: &Event) -> Checked {
         match *event {
@@ -154,9 +169,11 @@ impl Subscriber {
             stored.proofs.difference(&self.proofs).find(|it| !stored.damaged_proofs.contains(it));
         require!(untold.is_none(), "a subscriber misses a proof", "slot {}", untold.unwrap());
 
-        // No slot before the start is reported missing, and forgetting moves the start.
-        let start = stored.first.filter(|_| !stored.forgets_asked.is_empty());
-        let from = first.slot.max(stored.highest_start).max(start.map_or(Slot(0), |it| it.slot));
+        // No verdict is owed for a slot before a late start, or before the last block that is forgotten.
+        let gone = stored.first.and_then(|it| ledger.parent(it));
+        let gone = gone.filter(|it| node.may_have_forgotten(it.slot));
+        let from =
+            first.slot.max(stored.highest_start).max(gone.map_or(Slot(0), |it| it.slot.next()));
         let by_clock = (from.0..root.slot.0).map(Slot).take_while(|_| ledger.plan.is_clock());
         let by_clock = by_clock.filter(|&slot| ledger.covers(slot));
         let mut judged = node.running.judged.range(from..).copied().chain(by_clock);

@@ -36,7 +36,12 @@ impl RootedChain {
                     .view
                     .shown()
                     .map(place)
-                    .map(|from| Resume { from, has_seen_root: false, has_followed: false })
+                    .map(|from| Resume {
+                        from,
+                        has_seen_root: false,
+                        has_followed: false,
+                        is_by_slot: false,
+                    })
                     .collect();
                 let subscribe = |reply| Command::Subscribe(self.view, from, reply);
                 self.events = Some(self.mailer.call(subscribe).await?);

@@ -26,7 +26,7 @@ use kestrel_store::Reader;
 use crate::client::numbering::place_of;
 use crate::client::replay::Resume;
 use crate::client::replay::gap::Gap;
-use crate::client::replay::verdicts::{Recalled, Verdicts};
+use crate::client::replay::verdicts::{Recalled, Verdicts, next_in_lane};
 use crate::client::subscribers::TimedEvent;
 use crate::disk::reads::Reads;
 use crate::error::Error;
@@ -54,6 +54,8 @@ pub(crate) struct Snapshot {
     from: Slot,
     /// It is owed the rooted blocks from this slot on.
     owed_from: Slot,
+    /// The slot whose root it is told even if that block is forgotten.
+    named: Option<Slot>,
     page_len: usize,
     forks: Forks,
     schedule: Schedule,
@@ -163,6 +165,11 @@ impl Snapshot {
         for fork in self.forks.blocks.iter().filter(|fork| is_on_page(&fork.info.block.slot)) {
             let told = events.entry(fork.info.block.slot).or_default();
             told.extend(fork_events(fork).filter(|_| fork.info.block.slot >= self.from));
+        }
+        let last_gone = reader.start(self.lane).and_then(|start| start.parent);
+        let is_named = |it: &BlockRef| Some(it.slot) == self.named && Some(it.slot) <= root;
+        if let Some(gone) = last_gone.filter(|it| is_named(it) && reader.has_forgotten(it.slot)) {
+            events.entry(gone.slot).or_insert_with(|| vec![Event::Rooted(gone)]);
         }
         events.extend(earlier.iter().map(|info| (info.block.slot, Vec::new())));
         let is_missing =
@@ -342,17 +349,25 @@ impl Replay {
         resume @ Resume { from, .. }: Resume,
     ) -> Self {
         let Source { protocol, now, reads, .. } = *source;
-        let lane = protocol.cluster().lanes().lane_of(from);
-        // Only a subscriber from slot 0 is content without the blocks that are forgotten.
+        let lanes = protocol.cluster().lanes();
+        let lane = lanes.lane_of(from);
+        let (start, named) = (protocol.start_of(lane), resume.is_by_slot.then_some(from));
+        let last_gone = start.and_then(|it| it.parent).filter(|it| protocol.has_forgotten(it.slot));
+        // A subscriber from slot 0 is content with a late start, but none is without the blocks that are forgotten.
         let has_followed = resume.has_followed
-            || protocol.has_forgotten(from) && protocol.cluster().lanes().slot_of(from) > Slot(0);
-        let start = protocol.start_of(lane);
-        let start = start.filter(|it| Resume { has_followed, ..resume }.has_gap_before(it));
-        let lack = start.map(|it| Error::BeforeStart { slot: from, start: it.block });
-        // A node that joined late knows nothing of the slots before its start. A start that is still
-        // awaited may be replaced by an earlier one, so the blocks before it are replayed.
-        let from = protocol.start_of(lane).map_or(from, |start| from.max(start.block.slot));
-        let recent = remembered_since(recent, from, protocol.start_slot_of(lane));
+            || last_gone.is_some()
+            || protocol.has_forgotten(from) && lanes.slot_of(from) > Slot(0);
+        let is_told = last_gone.is_some_and(|it| Some(it.slot) == named);
+        let gap =
+            start.filter(|it| !is_told && Resume { has_followed, ..resume }.has_gap_before(it));
+        let lack = gap.map(|it| Error::BeforeStart { slot: from, start: it.block });
+        // A node that joined late knows nothing of the slots before its start. One that has forgotten still knows that
+        // those after the start's parent are empty.
+        let after_gone = last_gone.map(|it| next_in_lane(lanes, it.slot));
+        let known_from = after_gone.unwrap_or(protocol.start_slot_of(lane));
+        // A start that is still awaited may be replaced by an earlier one, so the blocks before it are replayed.
+        let from = start.map_or(from, |_| from.max(known_from));
+        let recent = remembered_since(recent, from, known_from);
         let schedule = protocol.reporting_schedule();
         let forks = Forks::of(protocol, lane);
         // A wrong clock can put years between the running slot and the root, or the latest block.
@@ -362,19 +377,18 @@ impl Replay {
         let remembered = HashSet::from_iter(recent.iter().flat_map(|timed| facts(&timed.event)));
         let mut verdicts = source.verdicts[lane].since(from);
         let (mut late, whole_from) = (std::mem::take(&mut verdicts.late), verdicts.whole_from);
-        late.retain(|&it| {
-            it >= protocol.start_slot_of(lane) && !remembered.contains(&Fact::Verdict(it))
-        });
+        late.retain(|&it| it >= known_from && !remembered.contains(&Fact::Verdict(it)));
         let (mut refused, refusals_whole_from) = source.verdicts[lane].refusals(resume);
         refused.retain(|&it| !remembered.contains(&Fact::Refused(it)));
         let snapshot = Arc::new(Snapshot {
             lane,
             from,
             owed_from: if resume.has_passed(from) { from.next() } else { from },
+            named,
             page_len: SMALLEST_PAGE.max(PAGE / source.replays),
             verdicts,
             forks,
-            judged: schedule.earliest_overlapping(from).max(protocol.start_slot_of(lane))..end,
+            judged: schedule.earliest_overlapping(from).max(known_from)..end,
             schedule,
             undecided: source.undecided.clone(),
             remembered,
@@ -502,6 +516,7 @@ mod tests {
             lane: Lane(0),
             from: Slot(0),
             owed_from: Slot(0),
+            named: None,
             forks: Forks { root: None, blocks: forks },
             schedule: cluster.schedule().clone(),
             judged: Slot(0)..Slot(0),

@@ -34,6 +34,10 @@ pub(crate) struct Resume {
     pub(crate) has_seen_root: bool,
     /// Whether it has followed the chain, if only in another lane, so that a later start leaves it a gap.
     pub(crate) has_followed: bool,
+    /// Whether it has given only a slot, which may be that of its last root or of the next block that it needs. If the
+    /// node's last forgotten block is in that slot, it is told that root alone. So the first client goes on, and the
+    /// second learns what it lacks.
+    pub(crate) is_by_slot: bool,
 }
 
 impl Resume {

@@ -58,7 +58,12 @@ mod tests {
     use super::*;
 
     fn from(slot: u64) -> Resume {
-        Resume { from: Slot(slot), has_seen_root: slot > 0, has_followed: slot > 0 }
+        Resume {
+            from: Slot(slot),
+            has_seen_root: slot > 0,
+            has_followed: slot > 0,
+            is_by_slot: true,
+        }
     }
 
     fn refuse(refusals: &mut Refusals, slots: std::ops::Range<u64>) {

@@ -152,7 +152,7 @@ impl Recalled {
     }
 }
 
-fn next_in_lane(lanes: Lanes, place: Slot) -> Slot {
+pub(super) fn next_in_lane(lanes: Lanes, place: Slot) -> Slot {
     Slot(place.0.saturating_add(lanes.count() as u64))
 }
 
