@@ -33,7 +33,7 @@ mod world;
 
 pub use plan::{
     SEEDS_WITH_FORGETTING, SEEDS_WITH_LAG, SEEDS_WITH_LANES, SEEDS_WITH_SHARDS,
-    SEEDS_WITH_SLOT_TIMES,
+    SEEDS_WITH_SLOT_TIMES, SEEDS_WITH_SMALL_DISKS,
 };
 pub use run::run;
 pub use search::search;

@@ -35,6 +35,10 @@ pub const SEEDS_WITH_LAG: u64 = 1 << 34;
 /// archive allow it.
 pub const SEEDS_WITH_FORGETTING: u64 = 1 << 40;
 
+/// In the seeds that have this bit too, those nodes have disks that hold only a part of the chain, and their engines keep
+/// forgetting.
+pub const SEEDS_WITH_SMALL_DISKS: u64 = 1 << 44;
+
 /// In the seeds that have this bit, later epochs change the slot time, and a node's clock may be wrong just when it
 /// is given an epoch or a floor.
 pub const SEEDS_WITH_SLOT_TIMES: u64 = 1 << 46;
@@ -176,6 +180,10 @@ impl Plan {
 
     pub fn may_forget(&self, node: usize) -> bool {
         self.has_forgetting() && node != KEEPER && self.archiving[node].is_none()
+    }
+
+    pub fn must_forget(&self, node: usize) -> bool {
+        self.seed & SEEDS_WITH_SMALL_DISKS != 0 && self.may_forget(node)
     }
 
     pub fn rogue(&self) -> usize {

@@ -105,6 +105,7 @@ pub(crate) fn open(
 pub(crate) fn check(config: &Config) -> Result<(), StartError> {
     config.check()?;
     let mut reader = Reader::open_on(config.disk(), config.folder()?)?;
+    reader.check_unshared()?;
     check_cluster(config, reader.cluster())?;
     check_folder(config, &reader)?;
     let identity = Identity { keys: config.key.clone().into(), seed: 0 };

@@ -28,6 +28,13 @@ pub enum Error {
     /// Another store has the folder open.
     #[error("the data folder {} is in use by another node", .0.display())]
     Locked(PathBuf),
+    /// A file that the store changes in place is another folder's too.
+    #[error(
+        "{} has a second hard link, so writing it would change another copy of the data folder: \
+         remove that copy, or replace this folder with a true one (`cp -a`, and not `cp -al`)",
+        .0.display()
+    )]
+    HardLinked(PathBuf),
     /// The folder that the store has open would not be found at the next start.
     #[error(
         "the data folder that this node opened is no longer at {}, so nothing can be stored: mount \

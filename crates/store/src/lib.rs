@@ -60,7 +60,7 @@ pub use check::scrub::Scrubber;
 pub use check::verify::VerifyReport;
 pub use error::{Error, FORMAT};
 pub use io::archive::Archive;
-pub use io::disk::{Access, Disk, DiskFile};
+pub use io::disk::{Access, Disk, DiskFile, Space};
 pub use io::os_disk::OsDisk;
 pub use read::blocks::BlockSets;
 pub use read::reader::Reader;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Instant;
 use std::{fmt, io};
 
-use kestrel_store::{Access, Disk, DiskFile};
+use kestrel_store::{Access, Disk, DiskFile, Space};
 
 /// While this disk is full, nothing can be created, or opened for writing. Files can still be read
 /// and removed. That is harsher than a real disk, which lets a file be overwritten.
@@ -43,6 +43,10 @@ impl<D: Disk + ?Sized> Disk for FillingDisk<D> {
             return Err(io::ErrorKind::NotADirectory.into());
         }
         self.inner.open(path, access)
+    }
+
+    fn space(&self, dir: &Path) -> Option<Space> {
+        self.inner.space(dir)
     }
 
     fn list(&self, dir: &Path) -> io::Result<Vec<String>> {

@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use kestrel_store::{Access, Disk, DiskFile};
+use kestrel_store::{Access, Disk, DiskFile, Space};
 use parking_lot::{Mutex, MutexGuard};
 
 const SECTOR: usize = 512;
@@ -376,6 +376,13 @@ impl Disk for FrailDisk {
             Name::File(inode) => Ok(Box::new(FrailFile { disk: self.clone(), inode })),
             Name::Dir => Err(ErrorKind::IsADirectory.into()),
         }
+    }
+
+    fn space(&self, _: &Path) -> Option<Space> {
+        let machine = self.machine();
+        let total_bytes = machine.capacity? as u64;
+        let used = machine.image.bytes_under(Path::new("/")) as u64;
+        Some(Space { total_bytes, free_bytes: total_bytes.saturating_sub(used) })
     }
 
     fn list(&self, dir: &Path) -> io::Result<Vec<String>> {

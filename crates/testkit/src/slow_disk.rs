@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use kestrel_store::{Access, Disk, DiskFile};
+use kestrel_store::{Access, Disk, DiskFile, Space};
 
 /// Its clones share the count.
 #[derive(Clone, Debug)]
@@ -37,6 +37,10 @@ impl SlowDisk {
 impl Disk for SlowDisk {
     fn open(&self, path: &Path, access: Access) -> io::Result<Box<dyn DiskFile>> {
         Ok(Box::new(SlowFile { inner: self.inner.open(path, access)?, disk: self.clone() }))
+    }
+
+    fn space(&self, dir: &Path) -> Option<Space> {
+        self.inner.space(dir)
     }
 
     fn list(&self, dir: &Path) -> io::Result<Vec<String>> {

@@ -109,6 +109,9 @@ pub fn disk(config: &Config) -> Finding {
     judge_disk(config, took.mul_f64(all as f64 / len as f64), free)
 }
 
+/// A node that forgets needs room only for the slots that wait to be final, and to be forgotten.
+const SLOTS_IF_FORGETTING: u64 = 100;
+
 /// The bytes of a full block in each lane.
 fn slot_bytes(cluster: &Cluster) -> usize {
     cluster.largest_block_bytes() * cluster.lanes().count()
@@ -117,8 +120,8 @@ fn slot_bytes(cluster: &Cluster) -> usize {
 /// Judges a disk that `took` this long for one slot's full blocks, and has so many bytes `free`.
 fn judge_disk(config: &Config, took: Duration, free: u64) -> Finding {
     let (slot_len, lanes) = (config.cluster.clock().slot_len, config.cluster.lanes());
-    let hours =
-        slot_len.as_secs_f64() * (free / slot_bytes(&config.cluster) as u64) as f64 / 3600.0;
+    let slots = free / slot_bytes(&config.cluster) as u64;
+    let hours = slot_len.as_secs_f64() * slots as f64 / 3600.0;
     let blocks = if lanes.is_one() {
         "a full block is".into()
     } else {
@@ -132,7 +135,9 @@ fn judge_disk(config: &Config, took: Duration, free: u64) -> Finding {
     if took > slot_len / 2 {
         let limit = slot_len.as_millis() / 2;
         Finding::Warning(seen, format!("put data_dir on an SSD that takes under {limit} ms"))
-    } else if hours < 24.0 {
+    } else if config.allow_forgetting && slots < SLOTS_IF_FORGETTING {
+        Finding::Warning(seen, "use a larger disk, or have the node's client forget more".into())
+    } else if !config.allow_forgetting && hours < 24.0 {
         let fix = match config.history {
             Some(_) => "leave room for an outage of the archive, during which blocks stay here",
             None => "use a larger disk, or an archive ([history]): the rooted chain is kept",
@@ -163,6 +168,9 @@ fn try_disk(dir: &Path, len: usize) -> io::Result<(Duration, u64)> {
 
 #[cfg(test)]
 mod tests {
+    use kestrel_protocol::{Validator, ValidatorFile};
+    use kestrel_shred::{ClusterId, SecretKey};
+
     use super::*;
 
     #[test]
@@ -170,6 +178,22 @@ mod tests {
         assert!(matches!(clock(vec![9000, -20, 30]), Finding::Good(_)));
         let blamed = clock(vec![900, 0, 950]);
         assert!(matches!(blamed, Finding::Warning(seen, _) if seen.contains("900 ms behind")));
+    }
+
+    // Bug 3307.
+    #[test]
+    fn a_node_that_forgets_is_not_sent_to_an_archive_for_room() {
+        let key = SecretKey::from_seed([1; 32]);
+        let validators = vec![Validator::new(key.public(), 1, ([127, 0, 0, 1], 1).into())];
+        let cluster = Cluster::new(ValidatorFile::new(ClusterId([1; 32]), 0, validators)).unwrap();
+        let mut config = Config::new(cluster, key, "data");
+        let judge = |config: &Config, free| judge_disk(config, Duration::ZERO, free);
+        assert!(matches!(judge(&config, 1 << 36), Finding::Warning(..)));
+        config.allow_forgetting = true;
+        assert!(matches!(judge(&config, 1 << 36), Finding::Good(_)));
+        assert!(
+            matches!(judge(&config, 1 << 24), Finding::Warning(_, fix) if fix.contains("forget"))
+        );
     }
 
     #[test]

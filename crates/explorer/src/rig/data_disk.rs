@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Instant;
 
-use kestrel_store::{Access, Disk, DiskFile};
+use kestrel_store::{Access, Disk, DiskFile, Space};
 use kestrel_testkit::FrailDisk;
 use parking_lot::Mutex;
 
@@ -31,6 +31,10 @@ impl DataDisk {
 impl Disk for DataDisk {
     fn open(&self, path: &Path, access: Access) -> io::Result<Box<dyn DiskFile>> {
         self.mounted().open(path, access)
+    }
+
+    fn space(&self, dir: &Path) -> Option<Space> {
+        self.mounted().space(dir)
     }
 
     fn list(&self, dir: &Path) -> io::Result<Vec<String>> {

@@ -22,6 +22,12 @@ pub const BLOCKS: &str = "/data/segments";
 /// What a small disk holds, besides one and a half times the limit on its blocks.
 const SMALL_DISK_EXTRA_BYTES: u64 = 450_000;
 
+/// What a small disk that forgets holds, for each lane. Over half a megabyte of it is the reserve.
+const FORGETTING_DISK_BYTES: std::ops::Range<usize> = 1_000_000..1_600_000;
+
+/// What a proof takes in the log and in the index, each of which has it twice.
+const PROOF_BYTES: usize = 16 << 10;
+
 /// The segments of a node that forgets have a few blocks each.
 const FORGETTING_SEGMENT_BYTES: u64 = 120_000;
 
@@ -46,6 +52,7 @@ pub struct Machine {
     pub process: Option<Process>,
     pub latency: Latency,
     pub is_paused: bool,
+    proofs_with_room: usize,
 }
 
 impl Machine {
@@ -53,13 +60,23 @@ impl Machine {
         let (disk, archiving) = (FrailDisk::default(), plan.archiving[node]);
         let small = archiving.filter(|it| it.is_disk_small);
         let capacity = small.map(|it| (it.limit_bytes * 3 / 2 + SMALL_DISK_EXTRA_BYTES) as usize);
-        disk.machine().capacity = capacity;
+        let forgetting =
+            plan.must_forget(node).then(|| rng.usize(FORGETTING_DISK_BYTES) * plan.lanes.count());
+        disk.machine().capacity = capacity.or(forgetting);
         disk.machine().random = rng.fork();
         format(plan, node, &disk);
         let home = archiving.map(|it| archives[it.archive].clone());
         let mount = home.map(|home| Arc::new(Mount { home, impostor: None.into() }));
         let data_disk = DataDisk::new(disk.clone());
-        Self { disk, data_disk, mount, process: None, latency: Latency::HEALTHY, is_paused: false }
+        Self {
+            disk,
+            data_disk,
+            mount,
+            process: None,
+            latency: Latency::HEALTHY,
+            is_paused: false,
+            proofs_with_room: 0,
+        }
     }
 
     pub fn start(
@@ -129,6 +146,14 @@ impl Machine {
             let blocks = disk.image.written_bytes_under(Path::new(BLOCKS));
             *capacity = (all - blocks + bytes as usize).max(*capacity);
         }
+    }
+
+    /// Enlarges the small disk of a node that forgets by what its new proofs take, since those are never forgotten.
+    pub fn keep_room_for_proofs(&mut self) {
+        let proofs = self.process.iter().map(|it| it.node.reader().proofs().len()).sum();
+        let new = usize::saturating_sub(proofs, self.proofs_with_room);
+        self.proofs_with_room += new;
+        self.disk.machine().capacity.iter_mut().for_each(|it| *it += new * PROOF_BYTES);
     }
 
     pub fn block_bytes(&self) -> u64 {

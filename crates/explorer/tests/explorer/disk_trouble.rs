@@ -15,7 +15,7 @@ use kestrel_protocol::{
     BlockInfo, Cluster, ScheduleKind, Time, Uncached, Validator, ValidatorFile, WallOffset, Write,
 };
 use kestrel_shred::{BlockRef, ClusterId, SecretKey, Shredder, Slot};
-use kestrel_store::{Access, Disk, DiskFile, Store};
+use kestrel_store::{Access, Disk, DiskFile, Space, Store};
 use kestrel_testkit::{ArchiveFault, FrailArchive, FrailDisk};
 use parking_lot::Mutex;
 
@@ -687,6 +687,10 @@ impl Disk for BadSector {
     fn open(&self, path: &Path, access: Access) -> io::Result<Box<dyn DiskFile>> {
         let bad = self.bad.lock().clone().filter(|(bad, _)| bad == path).map(|(_, offset)| offset);
         Ok(Box::new(SpoiltFile { file: self.disk.open(path, access)?, bad }))
+    }
+
+    fn space(&self, dir: &Path) -> Option<Space> {
+        self.disk.space(dir)
     }
 
     fn list(&self, dir: &Path) -> io::Result<Vec<String>> {

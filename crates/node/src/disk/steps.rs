@@ -77,7 +77,11 @@ pub(crate) fn write(store: &mut Store, writes: Vec<Write>, reporter: &Reporter) 
     let started = Instant::now();
     let results = store.apply(&writes);
     let took = started.elapsed();
+    let is_only_sets = writes.iter().all(|write| write.set().is_some());
     reporter.report(DiskResult::Written { writes, results, took });
+    if !is_only_sets && let Some(is_crowded) = store.take_crowding() {
+        reporter.report(DiskResult::RoomForOrphans(is_crowded.then_some(0)));
+    }
 }
 
 /// Answers a peer's query from the local disk or from what has been downloaded, or passes it on to `archive`.

@@ -24,6 +24,7 @@ use crate::io::archive::Archive;
 use crate::io::disk::Access;
 use crate::read::lookup::Want;
 use crate::read::reader::Reader;
+use crate::write::fullness::Fullness;
 use crate::write::limit::{DiskSpace, Limit};
 use crate::write::stage::Writer;
 use crate::write::store::{Store, WriterLoan};
@@ -57,6 +58,7 @@ pub struct Archiver {
     link: Arc<ArchiveLink>,
     writer: WriterLoan,
     limit: Arc<Mutex<Limit>>,
+    fullness: Arc<Mutex<Fullness>>,
     tally: Mutex<Tally>,
     /// When to look at each damaged leftover again. This is locked for a whole step, so steps never overlap.
     kept: Mutex<BTreeMap<u32, Instant>>,
@@ -68,9 +70,10 @@ impl Store {
     pub fn archive_to(&mut self, archive: Arc<dyn Archive>, limit_bytes: u64) -> Archiver {
         let (reader, limit) = (self.reader(), Limit::new(limit_bytes));
         let (link, limit) = (reader.link_to(archive), Arc::new(Mutex::new(limit)));
-        self.writer.lock().log.limit = Some(limit.clone());
+        let (log, fullness) = (&mut self.writer.lock().log, Arc::<Mutex<Fullness>>::default());
+        (log.limit, log.fullness) = (Some(limit.clone()), fullness.clone());
         let (tally, kept) = Default::default();
-        Archiver { reader, link, writer: self.loan.clone(), limit, tally, kept }
+        Archiver { reader, link, writer: self.loan.clone(), limit, fullness, tally, kept }
     }
 
     /// Makes `archive` the folder's own, whatever it holds, and returns its identity. The blocks that have
@@ -93,12 +96,17 @@ impl Archiver {
     /// Says how large the disk itself is, and how much space it has left.
     pub fn set_disk_space(&self, total_bytes: u64, space: DiskSpace) {
         self.limit.lock().note_disk_space(total_bytes, space);
+        let mut fullness = self.fullness.lock();
+        fullness.disk_bytes = Some(total_bytes);
+        if space == DiskSpace::Ample {
+            fullness.note_freed();
+        }
     }
 
     /// Whether the witnesses that wait for a root have taken their share of a disk that has been full.
     pub fn have_witnesses_their_share(&self) -> bool {
-        let waiting = self.reader.shared.state.lock().index.bytes() as u64;
-        !self.limit.lock().admits_witness(waiting)
+        let state = self.reader.shared.state.lock();
+        !self.fullness.lock().admits_witness(&state)
     }
 
     /// What has been done with the archive.
@@ -182,7 +190,8 @@ impl Archiver {
     /// A full disk takes no commit that would seal its last segment, which may be all that is left to move.
     fn seal_if_starved(&self) -> bool {
         let end = self.reader.shared.head.lock().synced;
-        let must_seal = self.limit.lock().must_seal(end.offset.into());
+        let is_starved = self.fullness.lock().must_seal(end.offset.into());
+        let must_seal = is_starved || self.limit.lock().must_seal(end.offset.into());
         must_seal && self.writer.with(|writer| writer.lock().seal().is_ok()) == Some(true)
     }
 
@@ -327,6 +336,7 @@ impl Archiver {
         self.link.counts.lock().moved_blocks += packed.blocks as u64;
         let mut tally = self.tally.lock();
         self.limit.lock().note_moved(tally.sizes.get(&segment).copied().unwrap_or(0));
+        self.fullness.lock().note_freed();
         tally.remove(segment);
         Ok(true)
     }

@@ -5,8 +5,10 @@
 //! so the root of a lane that has stopped holds back no other. In those that stay, the forgotten blocks become holes.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use kestrel_shred::Slot;
+use kestrel_shred::{Lane, Slot};
+use parking_lot::Mutex;
 
 use crate::error::Result;
 use crate::forget::pins::{self, BLOCKS_PER_STEP, Pins};
@@ -16,6 +18,7 @@ use crate::format::forgotten::Forgotten;
 use crate::io::buffer::PAGE;
 use crate::read::lookup::Want;
 use crate::read::reader::Reader;
+use crate::write::fullness::Fullness;
 use crate::write::runs::Sieve;
 use crate::write::store::WriterLoan;
 
@@ -29,6 +32,7 @@ const SEAL_AFTER: usize = 4;
 pub struct Sweeper {
     reader: Reader,
     writer: WriterLoan,
+    fullness: Arc<Mutex<Fullness>>,
     /// `None` until something is forgotten.
     pins: Option<Pins>,
     /// The first segment that this round has yet to look at, and how many it has removed.
@@ -42,10 +46,10 @@ pub struct Sweeper {
 }
 
 impl Sweeper {
-    pub fn new(reader: Reader, writer: WriterLoan) -> Self {
+    pub fn new(reader: Reader, writer: WriterLoan, fullness: Arc<Mutex<Fullness>>) -> Self {
         let (pins, next, removed, round, is_busy) = Default::default();
         let may_have_leftovers = true;
-        Self { reader, writer, pins, next, removed, round, may_have_leftovers, is_busy }
+        Self { reader, writer, fullness, pins, next, removed, round, may_have_leftovers, is_busy }
     }
 
     pub fn is_busy(&self) -> bool {
@@ -59,7 +63,7 @@ impl Sweeper {
         self.pins.get_or_insert_with(|| Pins::new(reader)).add_new_claims(reader);
         let now = Some((slots, reader.shared.head.lock().checkpointed));
         if !self.is_busy {
-            (self.round != now || lacks_room).then_some(())?;
+            (self.round != now || lacks_room || self.is_starved()).then_some(())?;
             (self.round, self.next) = (now, 0);
         }
         let removal = self.remove_segments();
@@ -80,8 +84,25 @@ impl Sweeper {
             0 if lacks_room && self.reader.shared.state.lock().due.is_some() => {
                 _ = self.writer.with(|it| it.lock().log.tidy_with_reserve())
             }
+            0 if self.is_starved() => {
+                if let Some(Ok(())) = self.writer.with(|it| it.lock().seal()) {
+                    self.fullness.lock().note_freed();
+                }
+            }
             _ => {}
         }
+    }
+
+    /// Whether a write waits for the space of the last segment, and that has a forgotten block.
+    fn is_starved(&self) -> bool {
+        let (reader, end) = (&self.reader, self.reader.shared.head.lock().synced);
+        let has_forgotten = |(lane, kept_from): (Lane, Slot)| {
+            let last = Slot(kept_from.0.checked_sub(1)?);
+            let link = reader.indexed_links(lane, Slot(0), last, Want::Last(1)).ok()?.pop()?;
+            (link.frame.segment == end.segment).then_some(())
+        };
+        let must_seal = self.fullness.lock().must_seal(end.offset.into());
+        must_seal && reader.lanes().iter().zip(reader.kept_from()).find_map(has_forgotten).is_some()
     }
 
     /// Returns whether there may be more to remove.
@@ -92,9 +113,8 @@ impl Sweeper {
             return pins.survey(reader).map(|()| true);
         }
         let covered = reader.shared.head.lock().checkpointed;
-        let state = reader.shared.state.lock();
-        let sieve = Sieve::new(state.forgotten.clone(), &state);
-        drop(state);
+        let forgotten = reader.shared.state.lock().forgotten.clone();
+        let sieve = Sieve::new(forgotten, &reader.shared);
         let unneeded = sieve.forgotten.segments_left(covered).filter(|&it| it >= self.next);
         let unneeded = unneeded.filter(|&it| !pins.has(it, &sieve.forgotten));
         let (mut ripe, mut failure) = (Vec::<Remains>::new(), None);
@@ -142,6 +162,9 @@ impl Sweeper {
         let Some(()) = recorded.transpose()? else { return Ok(()) };
         ripe.iter().for_each(|it| pins.remove(it.segment));
         self.removed += ripe.len();
+        if !ripe.is_empty() {
+            self.fullness.lock().note_freed();
+        }
         let mut names = ripe.iter().map(|it| Name::Segment(it.segment));
         let removed = names.try_for_each(|name| reader.shared.folder.remove(name));
         removed.inspect_err(|_| self.may_have_leftovers = true)

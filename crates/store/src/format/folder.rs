@@ -99,6 +99,16 @@ impl Folder {
         }
     }
 
+    /// Fails if the files at the log's end are another folder's too, which no lock on a directory would show.
+    /// One that cannot be read is left to the caller, who will meet it.
+    pub fn check_unshared(&self) -> Result<()> {
+        let segments = self.numbers(SEGMENTS).unwrap_or_default();
+        let mut names = segments.into_iter().rev().take(2).map(Name::Segment).chain([Name::Head]);
+        let is_shared =
+            |&name: &Name| self.with(name, Access::Read, |it| it.is_shared()).unwrap_or(false);
+        names.find(is_shared).map_or(Ok(()), |name| Err(Error::HardLinked(self.path_of(name))))
+    }
+
     /// Fails unless a store that was opened now would find this very folder.
     pub fn check_place(&self) -> Result<()> {
         let identity = if_found(self.disk.open(&self.path_of(Name::Identity), Access::Read));

@@ -21,6 +21,15 @@ pub enum Access {
     Update,
 }
 
+/// How large a file system is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Space {
+    /// All its bytes.
+    pub total_bytes: u64,
+    /// Those that this user may still take.
+    pub free_bytes: u64,
+}
+
 /// A file system. Tests and fault injectors supply their own, or wrap [`OsDisk`](crate::OsDisk).
 ///
 /// The store opens a file anew for each batch of writes. So a test can imitate a disk that takes none by
@@ -54,6 +63,11 @@ pub trait Disk: Debug + Send + Sync {
     fn is_in_place(&self) -> io::Result<bool> {
         Ok(true)
     }
+    /// The space of the file system that has `dir`, if that is known. A disk that wraps another should pass this on too.
+    fn space(&self, _dir: &Path) -> Option<Space> {
+        None
+    }
+
     /// Makes the secrets of a new folder. Only a test that must be repeatable replaces this.
     fn fill_random(&self, bytes: &mut [u8]) -> io::Result<()> {
         getrandom::fill(bytes).map_err(io::Error::other)
@@ -83,6 +97,11 @@ pub trait DiskFile: Send {
     /// Makes the contents durable. If this fails, the unsynced writes may be lost even if a later
     /// sync succeeds.
     fn sync(&self) -> io::Result<()>;
+    /// Whether the file has a second name, as a hard link gives it.
+    fn is_shared(&self) -> io::Result<bool> {
+        Ok(false)
+    }
+
     /// Whether reads bypass every cache that could still show what a failed sync has lost.
     fn is_uncached(&self) -> bool {
         false

@@ -105,6 +105,10 @@ impl DiskFile for OsFile {
         Err(io::ErrorKind::Unsupported.into())
     }
 
+    fn is_shared(&self) -> io::Result<bool> {
+        Ok(self.file.metadata()?.nlink() > 1)
+    }
+
     fn is_uncached(&self) -> bool {
         !self.cached
     }

@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use rustix::fs::{AtFlags, CWD, Dir, Mode, OFlags, mkdirat, openat, renameat, unlinkat};
 
 use crate::error::if_found;
-use crate::io::disk::{Access, Disk, DiskFile};
+use crate::io::disk::{Access, Disk, DiskFile, Space};
 use crate::io::os_disk::lock_dir;
 use crate::io::os_file::open_file;
 
@@ -79,6 +79,13 @@ impl Disk for PinnedDir {
 
     fn lock(&self, dir: &Path) -> io::Result<Box<dyn Send + Sync>> {
         lock_dir(self.open_dir(dir)?)
+    }
+
+    fn space(&self, _: &Path) -> Option<Space> {
+        // Some file systems have no size, and say 0.
+        let disk = rustix::fs::fstatvfs(&self.dir).ok().filter(|it| it.f_blocks > 0)?;
+        let bytes = |blocks: u64| blocks.saturating_mul(disk.f_frsize);
+        Some(Space { total_bytes: bytes(disk.f_blocks), free_bytes: bytes(disk.f_bavail) })
     }
 
     fn is_in_place(&self) -> io::Result<bool> {

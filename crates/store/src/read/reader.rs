@@ -105,6 +105,11 @@ impl Reader {
         Ok(Self::new(shared))
     }
 
+    /// Fails if a store would refuse the folder for sharing its files with another.
+    pub fn check_unshared(&self) -> Result<()> {
+        self.shared.folder.check_unshared()
+    }
+
     /// The cluster that the folder belongs to.
     pub fn cluster(&self) -> ClusterId {
         self.shared.folder.identity.cluster

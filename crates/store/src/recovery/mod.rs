@@ -84,6 +84,7 @@ impl Recovery {
     /// Locks a folder and takes stock of it. Nothing is changed before [`run`](Self::run).
     pub fn open(disk: Arc<dyn Disk>, folder: &Path) -> Result<Self> {
         let folder = Folder::open(disk, folder)?;
+        folder.check_unshared()?;
         Ok(Self {
             lock: folder.lock()?,
             stock: Stock::of(folder)?,
@@ -156,9 +157,8 @@ impl Recovery {
     /// read, and how many there are.
     pub fn run(self, mut progress: impl FnMut(usize, usize)) -> Result<RecoveryReport> {
         let (plan, folder) = (self.stock.plan()?, self.stock.folder.clone());
-        // A node that starts can archive or forget its blocks, which a recovery that fails halfway would prevent.
-        if (self.stock.objects.is_some() || self.stock.may_forget)
-            && let Err(error) = self.try_room(self.stock.bytes_to_complete(&plan)?)
+        // A node that starts can serve, archive or forget its blocks, which a recovery that fails halfway would prevent.
+        if let Err(error) = self.try_room(self.stock.bytes_to_complete(&plan)?)
             && error.is_full_disk()
             && Reader::open_on(folder.disk.clone(), &folder.path).is_ok()
         {

@@ -194,7 +194,7 @@ impl Keeper {
         }
         let merged_pages = std::mem::take(&mut *self.0.merged_pages.lock());
         // A recovery has yet to learn of some proofs, whose slots keep their notes.
-        let sieve = Sieve::of(&due, state).filter(|_| !self.head().is_recovering);
+        let sieve = Sieve::of(&due, &self.0.shared).filter(|_| !self.head().is_recovering);
         let mut merge = Merge::new(folder, &old_runs, sieve, merged_pages);
         let replace = |runs| {
             let checkpoint = Checkpoint { runs, ..Checkpoint::clone(&due) };

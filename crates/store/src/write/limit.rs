@@ -6,23 +6,19 @@
 
 use std::time::{Duration, Instant};
 
-/// A segment is this share of the limit, and so is the least headroom.
-const SHARE: u64 = 16;
+use crate::write::fullness::{SEGMENT_SHARE, SMALLEST_SEGMENT};
 
-/// The smallest segment holds a few commits, so that the record of a move does not fill one. The largest
-/// bounds the memory of a move.
-const SEGMENT_BYTES: [u64; 2] = [32 << 10, 8 << 20];
+/// A segment is this share of the limit, and so is the least headroom.
+const SHARE: u64 = SEGMENT_SHARE;
+
+/// The largest segment bounds the memory of a move.
+const SEGMENT_BYTES: [u64; 2] = [SMALLEST_SEGMENT, 8 << 20];
 
 /// While bulk writes wait, room is made for this many segments at once, since each move takes several calls.
 const SEGMENTS_FOR_BULK: u64 = SHARE / 2;
 
 /// The witnesses of the sets that repair asks for at once take about this much, which bulk sets leave to them.
 const WITNESS_BYTES: u64 = 1 << 20;
-
-/// Once a disk has been full, the witnesses that wait for a root may come to this share of it, or to so many bytes. Each
-/// takes five times its size in the checkpoint and the reserve, which no move frees, and catching up needs room too.
-const SHARE_FOR_WITNESSES: u64 = 32;
-const LEAST_FOR_WITNESSES: u64 = 64 << 10;
 
 /// Catching up matters more than the limit, and passes it once nothing has moved for this long. It waits only the
 /// shorter time if the archive fails and live writes have broken the limit already.
@@ -57,10 +53,6 @@ pub struct Limit {
     pub(crate) damaged_bytes: u64,
     /// What the sealed segments took when the disk last refused a write for want of space.
     ran_out_at: Option<u64>,
-    /// Whether it has done so since the last move, and since it last had ample space.
-    is_starved: bool,
-    /// Whether it ever has.
-    has_been_full: bool,
     /// What the segments before `counted_to` take.
     sealed_bytes: u64,
     counted_to: u32,
@@ -123,7 +115,7 @@ impl Limit {
         if self.waiting_since.is_some() || self.credit > 0 {
             self.credit = (self.credit + (bytes / 2) as i64).min(most as i64);
         }
-        (self.waiting_since, self.is_starved) = (None, false);
+        self.waiting_since = None;
     }
 
     /// Whether the oldest segment must move. One that `is_recent` has the root or a fork, which peers and
@@ -158,26 +150,18 @@ impl Limit {
     pub(crate) fn note_disk_space(&mut self, total_bytes: u64, space: DiskSpace) {
         (self.disk_bytes, self.space) = (Some(total_bytes), space);
         if space == DiskSpace::Ample {
-            (self.ran_out_at, self.is_starved) = (None, false);
+            self.ran_out_at = None;
         }
     }
 
     pub(crate) fn note_full_disk(&mut self) {
         self.ran_out_at = Some(self.sealed_bytes);
-        (self.is_starved, self.has_been_full) = (true, true);
     }
 
-    /// Whether another witness may join so many bytes of entries that wait in the checkpoint.
-    pub(crate) fn admits_witness(&self, waiting_bytes: u64) -> bool {
-        let disk = self.disk_bytes.filter(|_| self.has_been_full);
-        disk.is_none_or(|it| waiting_bytes < (it / SHARE_FOR_WITNESSES).max(LEAST_FOR_WITNESSES))
-    }
-
-    /// Whether a write waits for the space of the last segment, which ends at this offset, if no other can move.
+    /// Whether a bulk write waits for the space of the last segment, which ends at this offset, if no other can move.
     pub(crate) fn must_seal(&self, offset: u64) -> bool {
         let is_awaited = self.space == DiskSpace::Low && self.waiting_since.is_some();
-        (self.is_starved && offset >= SEGMENT_BYTES[0])
-            || (is_awaited && offset > self.segment_bytes() / 2)
+        is_awaited && offset > self.segment_bytes() / 2
     }
 
     pub(crate) fn note_seal(&mut self, segment: u32, bytes: u64) {

@@ -4,6 +4,7 @@ pub mod ahead;
 pub mod appender;
 pub mod behind;
 pub mod commit;
+pub mod fullness;
 pub mod keeper;
 pub mod limit;
 pub mod opening;

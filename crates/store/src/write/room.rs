@@ -3,12 +3,13 @@
 //! Freeing a disk takes space first. So the last segment is allocated beyond its end, by the
 //! *reserve*, and a write is refused unless it leaves as much of that as its [`Rank`] demands.
 //!
-//! The last segment can move to an archive only once it is sealed and a checkpoint covers it. The reserve's part for
+//! The last segment can move to an archive, or be forgotten, only once it is sealed and a checkpoint covers it. The reserve's part for
 //! that is the *upkeep*. It grows with the checkpoint, so no write is taken that would leave a full disk without a way out.
 
 use crate::format::page::PAYLOAD;
 use crate::io::buffer::PAGE;
 use crate::state::State;
+use crate::write::fullness::SEGMENT_SHARE;
 
 /// The space of a commit that has few records.
 const SMALL_COMMIT: u64 = 2 * PAGE as u64;
@@ -16,7 +17,7 @@ const SMALL_COMMIT: u64 = 2 * PAGE as u64;
 /// So many forks can be rooted or pruned one by one on a full disk. Any more must share commits.
 const FORKS_ONE_BY_ONE: u64 = 1024;
 
-/// Their commits get at most this share of a disk that has an archive. A node that is behind holds hundreds of forks
+/// Their commits get at most this share of the disk. A node that is behind holds hundreds of forks
 /// which it cannot root yet, and needs the space to catch up with them.
 const FORKS_SHARE: u64 = 16;
 
@@ -38,6 +39,9 @@ pub const FOR_ARCHIVING: u64 = FREEING_COMMITS / 2 * SMALL_COMMIT;
 
 /// What a store that may forget sets aside besides. A client may need several calls to find out how much must go.
 pub const FOR_FORGETTING: u64 = 32 * SMALL_COMMIT;
+
+/// It also has a segment's share of the disk for the next finalized blocks, within these bounds.
+const KEPT_BLOCKS_BYTES: [u64; 2] = [16 * SMALL_COMMIT, 16 << 20];
 
 /// XFS makes no file unless some hundred kilobytes are free. So the upkeep also has this share of the disk, up to so many bytes.
 const FILE_SYSTEM_SHARE: u64 = 256;
@@ -105,13 +109,25 @@ impl Reserve {
         let for_freeing =
             FREEING_COMMITS * SMALL_COMMIT + self.for_forgetting + self.for_forks(state);
         let for_blocks = self.most_fork_bytes.min(3 * self.largest_block) / 8 * 9
-            + FREEING_COMMITS * SMALL_COMMIT;
+            + FREEING_COMMITS * SMALL_COMMIT
+            + self.for_kept_blocks();
         match rank {
             Rank::Archiving => 0,
             Rank::Freeing => FOR_ARCHIVING + self.for_forgetting,
             Rank::Needed => for_freeing,
             Rank::Working => for_freeing + for_blocks,
             Rank::Ordinary => for_freeing + for_blocks + WORKING_COMMITS * SMALL_COMMIT,
+        }
+    }
+
+    /// Forgetting gives back a block's records only with its segment, and forks may keep every old one. So the records
+    /// of as many new blocks as the client keeps must fit beside them.
+    fn for_kept_blocks(&self) -> u64 {
+        let [least, most] = KEPT_BLOCKS_BYTES;
+        if self.for_forgetting == 0 {
+            0
+        } else {
+            (self.disk_bytes / SEGMENT_SHARE).clamp(least, most)
         }
     }
 

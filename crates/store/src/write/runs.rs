@@ -4,7 +4,6 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use kestrel_shred::Slot;
-use parking_lot::Mutex;
 
 use crate::error::Result;
 use crate::format::checkpoint::Checkpoint;
@@ -14,7 +13,8 @@ use crate::format::forgotten::Forgotten;
 use crate::format::page::PAYLOAD;
 use crate::format::record::Record;
 use crate::format::run::Run;
-use crate::state::State;
+use crate::read::lookup::Want;
+use crate::read::shared::Shared;
 use crate::state::index::Entries;
 
 /// A run of this many pages is not merged again. That bounds the work of a checkpoint, and ten million
@@ -24,35 +24,62 @@ const FULL_RUN_PAGES: usize = 1024;
 /// So many of a run's pages are read to tell how much of it is forgotten.
 const SAMPLED_PAGES: u32 = 8;
 
+/// So many witnesses of lagging lanes are read to tell which notes they need. All later notes stay.
+const WITNESSES_SEEN: usize = 4096;
+
 /// Tells which entries a folder that has forgotten still needs.
 pub struct Sieve {
     pub forgotten: Forgotten,
-    /// The slots that have a proof. Their notes say whether its signer led.
-    proven: BTreeSet<Slot>,
+    /// The notes before this slot go in every lane, although one that lags forgets no block after its root.
+    notes_from: Slot,
+    /// The slots that keep their notes all the same, since those say whether a signer led: any with a proof, and any with
+    /// a witness or a fork that is not forgotten.
+    noted: BTreeSet<Slot>,
 }
 
 impl Sieve {
-    pub fn new(forgotten: Forgotten, state: &State) -> Self {
-        Self { forgotten, proven: state.proofs.iter().map(|&(slot, _)| slot).collect() }
+    pub fn new(forgotten: Forgotten, shared: &Shared) -> Self {
+        let slots = forgotten.slots();
+        let [first, mut notes_from] =
+            [slots.iter().min(), slots.iter().max()].map(|it| it.copied().unwrap_or_default());
+        let mut held = Vec::new();
+        if first < notes_from {
+            match shared
+                .entries(Table::Evidence.keys(first..=notes_from), Want::First(WITNESSES_SEEN))
+            {
+                Ok(witnesses) => held.extend(witnesses.iter().map(|(key, _)| key.slot)),
+                Err(_) => notes_from = first,
+            }
+            notes_from = held.get(WITNESSES_SEEN - 1).copied().unwrap_or(notes_from);
+        }
+        let state = shared.state.lock();
+        held.extend(state.forks.keys().map(|it| it.slot).take_while(|&it| it < notes_from));
+        held.retain(|&slot| !forgotten.has_slot(slot));
+        let noted = state.proofs.iter().map(|&(slot, _)| slot).chain(held).collect();
+        Self { forgotten, notes_from, noted }
     }
 
     /// It goes by what the checkpoint itself says is forgotten, so that its index has no gap whatever becomes of later records.
     /// And it keeps the blocks whose pages have yet to be freed, since the sweeper finds those by the index.
-    pub fn of(checkpoint: &Checkpoint, state: &Mutex<State>) -> Option<Self> {
+    pub fn of(checkpoint: &Checkpoint, shared: &Shared) -> Option<Self> {
         let mut forgotten = checkpoint.records.iter().find_map(Record::forgotten)?.clone();
-        let state = state.lock();
+        let state = shared.state.lock();
         for (lane, kept) in state.ends.lanes().iter().zip(&mut forgotten.lanes) {
             let freed_before = state.freed_before.get(&lane).copied().unwrap_or_default();
             kept.iter_mut().for_each(|kept| kept.slot = kept.slot.min(freed_before));
         }
-        Some(Self::new(forgotten, &state))
+        drop(state);
+        Some(Self::new(forgotten, shared))
     }
 
     pub fn keeps(&self, key: &Key) -> bool {
         match key.table {
             Table::Proofs | Table::Accused => true,
-            Table::Notes if self.proven.contains(&key.slot) => true,
-            Table::Chain | Table::Evidence | Table::Notes => !self.forgotten.has_slot(key.slot),
+            Table::Notes => {
+                key.slot >= self.notes_from && !self.forgotten.has_slot(key.slot)
+                    || self.noted.contains(&key.slot)
+            }
+            Table::Chain | Table::Evidence => !self.forgotten.has_slot(key.slot),
             Table::Segments => {
                 !key.slot.0.try_into().is_ok_and(|it| self.forgotten.has_segment(it))
             }

@@ -21,7 +21,7 @@ use crate::write::commit::Log;
 use crate::write::keeper::Keeper;
 use crate::write::opening;
 use crate::write::room::{FOR_FORGETTING, Rank};
-use crate::write::stage::Writer;
+use crate::write::stage::{COMMITS_OF_A_BLOCK, Writer};
 
 /// The only writer of a data folder. It starts no thread unless it is [asked to](Self::write_on_two_threads), and between calls it holds no open file
 /// but the folder itself.
@@ -35,6 +35,8 @@ pub struct Store {
     has_lent_keeper: bool,
     is_new: bool,
     torn_end: Option<(PathBuf, u64)>,
+    /// What [`Self::take_crowding`] has last said.
+    is_crowded: bool,
 }
 
 /// Lets another thread change the folder for as long as its store is open.
@@ -79,6 +81,7 @@ impl Store {
     ) -> Result<(Self, Recovered)> {
         let folder = Folder::open(disk, folder)?;
         let lock = folder.lock()?;
+        folder.check_unshared()?;
         if folder.identity.cluster != cluster {
             return Err(Error::OtherCluster { found: folder.identity.cluster, expected: cluster });
         }
@@ -124,11 +127,21 @@ impl Store {
         let is_head_current =
             found.synced == end.at || Head { synced: end.at, ..found }.save(&folder).is_ok();
         let is_new = found == Head::default() && tail.is_empty() && is_head_current;
+        let fullness = writer.log.fullness.clone();
         let writer = Arc::new(Mutex::new(writer));
         let loan = WriterLoan(Arc::new(Arc::downgrade(&writer).into()));
-        keeper.set_sweeper(Sweeper::new(reader.clone(), loan.clone()));
+        keeper.set_sweeper(Sweeper::new(reader.clone(), loan.clone(), fullness));
         Ok((
-            Self { reader, writer, loan, keeper, has_lent_keeper: false, is_new, torn_end },
+            Self {
+                reader,
+                writer,
+                loan,
+                keeper,
+                has_lent_keeper: false,
+                is_new,
+                torn_end,
+                is_crowded: false,
+            },
             recovered,
         ))
     }
@@ -165,6 +178,21 @@ impl Store {
     /// small folder small.
     pub fn expect_forgetting(&mut self) {
         self.writer.lock().log.reserve.for_forgetting = FOR_FORGETTING;
+    }
+
+    /// Whether what is above the root crowds the disk of a store that may forget, if that has changed since the last call.
+    /// Forgetting cannot free it, so blocks that do not connect should then be left to the peers. It does so once the
+    /// witnesses have their share, or the forks take as much as is free. With an archive, ask the archiver.
+    pub fn take_crowding(&mut self) -> Option<bool> {
+        let (shared, writer) = (&self.reader.shared, self.writer.lock());
+        writer.log.may_forget().then_some(())?;
+        let state = shared.state.lock();
+        let taken = state.fork_bytes + state.forks.len() as u64 * COMMITS_OF_A_BLOCK;
+        drop(state);
+        let space = (taken > 0).then(|| shared.folder.disk.space(&shared.folder.path)).flatten();
+        let is_crowded =
+            !writer.log.admits_witness() || space.is_some_and(|it| it.free_bytes <= taken);
+        (std::mem::replace(&mut self.is_crowded, is_crowded) != is_crowded).then_some(is_crowded)
     }
 
     /// Has a second thread write the frames of large batches while the next are filled. It starts with the first such frame.

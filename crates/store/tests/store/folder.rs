@@ -5,11 +5,11 @@ use std::sync::Arc;
 
 use kestrel_protocol::Write;
 use kestrel_shred::Slot;
-use kestrel_store::{Disk, Error, OsDisk, Reader, Store};
+use kestrel_store::{Disk, Error, OsDisk, Reader, Recovery, Store};
 use kestrel_testkit::FrailDisk;
 use tempfile::tempdir;
 
-use crate::blocks::{CLUSTER, apply, chain, root, store_rooted};
+use crate::blocks::{CLUSTER, SET, apply, chain, root, store_rooted};
 use crate::folders::{DATA, Frail, folder_with, open, try_open};
 
 #[test]
@@ -140,4 +140,21 @@ fn only_its_owner_can_read_the_secret_of_a_new_folder() {
     use std::os::unix::fs::MetadataExt;
     let folder = crate::folders::folder_with(&[]);
     assert_eq!(folder.path().join("identity").metadata().unwrap().mode() & 0o777, 0o600);
+}
+
+// Bug 3561.
+#[test]
+fn a_folder_that_shares_its_files_by_hard_links_is_neither_opened_nor_recovered() {
+    let (folder, links) = (folder_with(&chain(0..3, None, SET)), tempfile::tempdir().unwrap());
+    let link = links.path().join("link");
+    for file in ["head", "segments/0000000000"] {
+        fs::hard_link(folder.path().join(file), &link).unwrap();
+        let opened = Store::open(folder.path(), CLUSTER).map(drop);
+        let recovered = Recovery::open(Arc::new(OsDisk), folder.path()).map(drop);
+        for refusal in [opened, recovered].map(Result::unwrap_err) {
+            assert!(refusal.to_string().contains("hard link"), "{refusal}");
+        }
+        fs::remove_file(&link).unwrap();
+    }
+    Store::open(folder.path(), CLUSTER).unwrap();
 }

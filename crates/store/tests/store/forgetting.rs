@@ -309,3 +309,26 @@ fn segments_that_are_full_of_proofs_are_not_written_again_and_again() {
     assert!(!keeper.is_busy() && newer.count() <= 2);
     assert_eq!(recover(without_caches(frail.image())).0.recovered.proofs.len(), 200);
 }
+
+// Bug 3308.
+#[test]
+fn the_notes_of_a_lane_without_blocks_are_forgotten_unless_their_slots_have_evidence() {
+    let mut frail = Frail::with_lanes(Lanes::new(4).unwrap());
+    let (blocks, fork) = (chain((1..1500).map(|it| 4 * it), None, 100), Block::new(11, None, 50));
+    let evidence = vec![prove(9), witness(&Block::new(10, None, 50).sets[0])];
+    apply(&mut frail.store, &[evidence, fork.writes()].concat());
+    let mut sizes = Vec::new();
+    for block in &blocks {
+        let slot = block.info.block.slot.0;
+        apply(&mut frail.store, &[1, 2, 3].map(|lane| note(slot + lane)));
+        store_rooted(&mut frail.store, std::slice::from_ref(block));
+        apply(&mut frail.store, &[forget(slot.saturating_sub(200))]);
+        sizes.push(used(&frail, ""));
+    }
+    let (early, late) = (sizes[..300].iter().max().unwrap(), sizes[1000..].iter().max().unwrap());
+    assert!(*late <= early + early / 4, "the folder has grown from {early} to {late}");
+    for frail in [Frail::open(frail.image()), recover(without_caches(frail.image())).0] {
+        let leaders = [9, 10, 11, 5797].map(|it| frail.store.reader().noted_leader(Slot(it)));
+        assert_eq!(leaders, [Some(leader().public()); 4]);
+    }
+}

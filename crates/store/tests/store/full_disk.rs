@@ -1,10 +1,13 @@
 //! A full disk still roots, prunes and frees itself.
 
+use std::sync::Arc;
+
 use kestrel_protocol::{StoreReader, Write};
 use kestrel_shred::Slot;
+use kestrel_store::Recovery;
 use kestrel_testkit::FrailDisk;
 
-use crate::blocks::{Block, SET, SYNC, apply, chain, note, prune, root, witness};
+use crate::blocks::{Block, SET, SYNC, apply, chain, note, prune, root, store_rooted, witness};
 use crate::folders::{DATA, Frail, try_open};
 
 fn used(frail: &Frail) -> usize {
@@ -140,4 +143,19 @@ fn a_segment_that_can_grow_no_more_is_sealed_once_there_are_inodes_again() {
     frail.disk.machine().most_files = None;
     frail.store.apply(&[Write::Trial(SET)]);
     apply(&mut frail.store, &[vec![Write::Trial(SET)], writes(refused.unwrap())].concat());
+}
+
+// Bug 3562.
+#[test]
+fn a_recovery_that_has_no_room_leaves_a_folder_that_opens() {
+    let mut frail = Frail::new();
+    chain(0..200, None, 100).chunks(1).for_each(|block| store_rooted(&mut frail.store, block));
+    fill(&frail);
+    let drain = prune([&Block::new(500, None, 1)]);
+    while frail.store.apply(std::slice::from_ref(&drain))[0].is_ok() {}
+    let disk = frail.disk.clone();
+    drop(frail);
+    let refusal = Recovery::open(Arc::new(disk.clone()), DATA.as_ref()).unwrap().run(|_, _| ());
+    assert!(refusal.is_err_and(|it| it.is_full_disk()));
+    try_open(&disk).unwrap();
 }

@@ -1,6 +1,6 @@
 //! Nodes that forget their history (D11).
 
-use kestrel_node::{Event, ForgetError};
+use kestrel_node::{Event, ForgetError, Subscription};
 
 use super::*;
 
@@ -66,7 +66,7 @@ fn every_way_to_a_forgotten_block_ends_before_the_start_and_none_fetches_it() {
         assert_eq!(net.call(events.next()).err(), before(old, start));
         let mut rooted = node.rooted_chain(old.slot);
         (0..2).for_each(|_| assert_eq!(net.call(rooted.next()).err(), before(old, start)));
-        assert_eq!(net.call(node.rooted_chain(Slot(0)).next()), Ok(start));
+        assert_eq!(net.call(node.rooted_chain(start.slot).next()), Ok(start));
         net.restart();
     }
 }
@@ -138,4 +138,139 @@ fn a_node_that_needs_a_block_says_so_once_all_its_peers_have_forgotten_it() {
         let has_caught_up = net.root_of(TROUBLED) == net.tip;
         assert_eq!([says_so, has_caught_up], [forgetting == 2, forgetting == 1], "{warnings}");
     }
+}
+
+/// The roots and missing slots that a subscription gives up to the root `last`.
+fn verdicts(net: &mut Net, mut events: Subscription, last: BlockRef) -> Result<Vec<Event>, Error> {
+    let mut told = Vec::new();
+    while told.last() != Some(&Event::Rooted(last)) {
+        let event = net.call(events.next())?.event;
+        told.extend(matches!(event, Event::Rooted(_) | Event::Missing(_)).then_some(event));
+    }
+    Ok(told)
+}
+
+// Bug 3005.
+#[test]
+fn no_replay_passes_over_a_forgotten_block_in_silence() {
+    let (mut net, node, chain) = with_chain(9, 100);
+    let (gone, start) = (chain[5], chain[6]);
+    net.call(node.forget_before(start.slot)).unwrap();
+    for _ in 0..2 {
+        let node = net.handles().remove(TROUBLED);
+        let gap = Some(Error::BeforeStart { slot: Slot(0), start });
+        let mut from_zero = net.call(node.subscribe(Some(Slot(0)))).unwrap();
+        assert_eq!(net.call(from_zero.next()).err(), gap);
+        let mut from_genesis = net.call(node.subscribe_from_cut(&[None])).unwrap();
+        assert_eq!(net.call(from_genesis.next()).err(), gap);
+        assert_eq!(net.call(node.rooted_chain(Slot(0)).next()).err(), gap);
+
+        // A slot may be that of the last root seen, or of the next one needed. A cut is always the first.
+        let roots = |first| Ok(Vec::from_iter(chain[first..].iter().copied().map(Event::Rooted)));
+        for first in [5, 6] {
+            let events = net.call(node.subscribe(Some(chain[first].slot))).unwrap();
+            assert_eq!(verdicts(&mut net, events, chain[8]), roots(first));
+        }
+        let events = net.call(node.subscribe_from_cut(&[Some(gone.id)])).unwrap();
+        assert_eq!(verdicts(&mut net, events, chain[8]), roots(6));
+        net.restart();
+    }
+}
+
+// Bug 3014.
+#[test]
+fn the_empty_slots_between_the_last_forgotten_block_and_the_start_are_replayed_as_missing() {
+    let (mut net, node, chain) = with_chain(3, 100);
+    let empty = [(); 4].map(|()| {
+        net.begin_slot(0);
+        Event::Missing(net.slot)
+    });
+    let start = grow(&mut net, 1)[0];
+    net.wait(5);
+    net.call(node.forget_before(chain[2].slot.next())).unwrap();
+    let mut events = net.call(node.subscribe_from_cut(&[Some(chain[2].id)])).unwrap();
+    let last = grow(&mut net, 1)[0];
+    let mut told = Vec::new();
+    while told.last() != Some(&Event::Rooted(last)) {
+        told.push(net.call(events.next()).unwrap().event);
+    }
+    assert!(empty.iter().chain([&Event::Rooted(start)]).all(|it| told.contains(it)), "{told:?}");
+}
+
+/// The troubled node forgets, and its disk has room for about so many blocks.
+fn with_small_disk(blocks: usize, block_bytes: usize) -> Net {
+    let (mut net, ..) = with_chain(1, block_bytes);
+    net.disk().machine().capacity = Some(blocks * block_bytes);
+    net.restart();
+    net
+}
+
+/// The troubled node's engine keeps five blocks, until its root has stood still for 10 s. Each second so many `new` ones are made.
+fn follow(net: &mut Net, new: u64) {
+    let (mut root, mut since) = (None, net.now);
+    while net.root_of(TROUBLED) < net.tip && net.now < since + Duration::from_secs(10) {
+        let node = net.handles().remove(TROUBLED);
+        _ = net.call(node.set_root(net.tip.unwrap()));
+        if net.root_of(TROUBLED) > root {
+            (root, since) = (net.root_of(TROUBLED), net.now);
+        }
+        _ = net.call(node.forget_before(Slot(root.unwrap().slot.0.saturating_sub(5))));
+        match net.now.0 / 50_000_000 % 20 < new {
+            true => net.grow(1, true),
+            false => net.run_until(net.now + Duration::from_millis(50)),
+        }
+    }
+    assert_eq!(net.root_of(TROUBLED), net.tip, "{}", net.describe());
+}
+
+// Bug 3300.
+#[test]
+fn a_node_that_forgets_catches_up_after_an_outage_that_its_disk_could_not_hold() {
+    let mut net = with_small_disk(100, BLOCK_BYTES);
+    net.is_cut_off = true;
+    net.grow(400, true);
+    net.is_cut_off = false;
+    net.restart();
+    // Its engine is slow to forget, while new blocks come.
+    net.grow(150, true);
+    follow(&mut net, 1);
+}
+
+// Bug 3300.
+#[test]
+fn blocks_that_do_not_connect_leave_half_of_a_disk_that_forgets() {
+    let mut net = with_small_disk(100, BLOCK_BYTES);
+    net.tip = Some(BlockRef::made_up(net.slot.next(), 1));
+    net.wait(1);
+    net.grow(120, false);
+    assert!(net.local_bytes() < 55 * BLOCK_BYTES, "{}", net.describe());
+}
+
+// Bug 3304.
+#[test]
+fn witnesses_do_not_take_the_space_that_forgetting_frees() {
+    let mut net = with_small_disk(80, BLOCK_BYTES);
+    net.grow(700, true);
+    assert!(net.root_of(TROUBLED) < net.tip);
+    follow(&mut net, 0);
+}
+
+// Bug 3301.
+#[test]
+fn a_disk_that_has_filled_with_small_blocks_is_freed_by_the_first_call_to_forget() {
+    let mut net = Net::with_blocks_of(ScheduleKind::Consensus, 2000);
+    net.limit_bytes = None;
+    net.disk().machine().capacity = Some(3 << 20);
+    net.restart();
+    while net.root_of(TROUBLED) == net.tip {
+        net.grow(10, true);
+    }
+    net.grow(30, true);
+    net.may_forget = true;
+    net.restart();
+    let (node, root) = (net.handles().remove(TROUBLED), net.root_of(TROUBLED).unwrap());
+    net.call(node.forget_before(root.slot)).unwrap();
+    net.name_root(net.tip.unwrap());
+    net.wait(20);
+    assert_eq!(net.root_of(TROUBLED), net.tip, "{}", net.describe());
 }

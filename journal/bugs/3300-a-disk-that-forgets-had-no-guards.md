@@ -1,0 +1,15 @@
+# Bugs 3300, 3301 and 3304: a disk that forgets had none of an archive's guards
+
+- **Found by** an independent test of the operator's tools on small disks.
+- **Seen:** A node stayed behind for good. After an outage, blocks that did not connect took all that forgetting freed (3300). After a long full disk, the witnesses that had waited did (3304).
+  And a disk that had filled with small blocks had them all in one segment, which the root kept (3301).
+- **Cause:** The guards belonged to the archive's limit, so a store without one had none. Its roots could even spend the part of the reserve that a seal and a checkpoint need.
+- **Fix:** `write/fullness.rs` has the guards for both kinds of store: the witnesses' share, the seal of a starved segment, and a segment's share of the disk. A store without an archive asks its disk for its size.
+  - Once the forks take as much as is free, or the witnesses have their share, a node that forgets stores only blocks that connect or that it has asked for. That is the archive's rule for a crowded disk.
+    It also covers the blocks that a named root vouches for, which had filled the disk even when no new block came. The writer checks after each batch, since a timer would be too late for a fast fetch.
+  - Every store keeps its segments within a sixteenth of its disk. Only disks under 1 GiB notice.
+- **Tests:** `a_node_that_forgets_catches_up_after_an_outage_that_its_disk_could_not_hold`, `blocks_that_do_not_connect_leave_half_of_a_disk_that_forgets`,
+  `witnesses_do_not_take_the_space_that_forgetting_frees`, `a_disk_that_has_filled_with_small_blocks_is_freed_by_the_first_call_to_forget`, and the explorer's seeds with bit 44.
+- **Cost:** A node that forgets makes one `fstatvfs` after a batch that is not all sets, while it holds forks.
+- **Not enough by itself:** A seal does not cure 3301, since the root's block keeps the sealed segment. Copying the kept blocks forward would, but needs their roots and drops repeated too, and was not built.
+  So blocks under 4 kB still free nothing while a kept block shares their segment, which is at most 64 MiB.
