@@ -124,7 +124,7 @@ impl Reserve {
     /// of as many new blocks as the client keeps must fit beside them.
     fn for_kept_blocks(&self) -> u64 {
         let [least, most] = KEPT_BLOCKS_BYTES;
-        if self.for_forgetting == 0 {
+        if self.for_forgetting == 0 || self.disk_bytes == 0 {
             0
         } else {
             (self.disk_bytes / SEGMENT_SHARE).clamp(least, most)

@@ -20,7 +20,7 @@ use crate::read::replay::Replayed;
 use crate::write::commit::Log;
 use crate::write::keeper::Keeper;
 use crate::write::opening;
-use crate::write::room::{FOR_FORGETTING, Rank};
+use crate::write::room::Rank;
 use crate::write::stage::{COMMITS_OF_A_BLOCK, Writer};
 
 /// The only writer of a data folder. It starts no thread unless it is [asked to](Self::write_on_two_threads), and between calls it holds no open file
@@ -177,7 +177,7 @@ impl Store {
     /// Prepares for [`Write::Forget`]: sets aside the space that it takes on a full disk, and keeps the segments of a
     /// small folder small.
     pub fn expect_forgetting(&mut self) {
-        self.writer.lock().log.reserve.for_forgetting = FOR_FORGETTING;
+        self.writer.lock().log.expect_forgetting();
     }
 
     /// Whether what is above the root crowds the disk of a store that may forget, if that has changed since the last call.

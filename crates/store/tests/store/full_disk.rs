@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kestrel_protocol::{StoreReader, Write};
+use kestrel_protocol::{Instructions, StoreReader, Write};
 use kestrel_shred::Slot;
 use kestrel_store::Recovery;
 use kestrel_testkit::FrailDisk;
@@ -158,4 +158,34 @@ fn a_recovery_that_has_no_room_leaves_a_folder_that_opens() {
     let refusal = Recovery::open(Arc::new(disk.clone()), DATA.as_ref()).unwrap().run(|_, _| ());
     assert!(refusal.is_err_and(|it| it.is_full_disk()));
     try_open(&disk).unwrap();
+}
+
+// Bug 1646.
+#[test]
+fn a_store_without_an_archive_sets_aside_what_a_file_system_needs_only_if_its_disk_is_low() {
+    let reserve = |capacity| {
+        let mut frail = Frail::new();
+        frail.disk.machine().capacity = Some(capacity);
+        apply(&mut frail.store, &[Write::Lead(Slot(1))]);
+        used(&frail)
+    };
+    assert!(reserve(512 << 20) > 2 << 20);
+    assert!(reserve(8 << 30) < 1 << 20);
+}
+
+// Bug 1646.
+#[test]
+fn a_disk_that_is_too_full_to_give_that_still_roots_and_takes_a_floor() {
+    for may_forget in [false, true] {
+        let (mut frail, blocks) = (Frail::new(), chain(0..200, None, SET));
+        may_forget.then(|| frail.store.expect_forgetting());
+        blocks[..199].chunks(1).for_each(|block| store_rooted(&mut frail.store, block));
+        apply(&mut frail.store, &blocks[199].writes());
+        let disk = FrailDisk::new(frail.image());
+        disk.machine().capacity = Some(used(&frail));
+        let (mut store, _) = try_open(&disk).unwrap();
+        may_forget.then(|| store.expect_forgetting());
+        let floor = Instructions { signing_floor: Some(Slot(9)), ..<_>::default() };
+        apply(&mut store, &[Write::Instructions(floor), root(&blocks[199..])]);
+    }
 }
