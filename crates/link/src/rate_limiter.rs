@@ -2,7 +2,11 @@
 
 use std::time::Duration;
 
-use crate::time::Time;
+use crate::time::{Time, ms};
+
+/// Under overload a rate swings tenfold from one moment to the next. A fall lengthens no debt, so a rise shortens only one
+/// that is longer than this, or traffic would go at the highest of those rates.
+pub const LONG_DEBT: Duration = ms(2000);
 
 /// Work is charged as the time that it takes at the allowed rate, and the backlog drains as time
 /// passes. Limiting the backlog limits the burst.
@@ -23,6 +27,13 @@ impl RateLimiter {
     /// Takes back a charge, or a part of one.
     pub fn refund(&mut self, cost: Duration) {
         self.idle_at = self.idle_at - cost;
+    }
+
+    /// Has a [long debt](LONG_DEBT) be paid so many `times` as fast, since the rate at which it was charged has risen.
+    pub fn speed_up(&mut self, now: Time, times: f64) {
+        if times > 1.0 && self.backlog(now) > LONG_DEBT {
+            self.idle_at = now + self.backlog(now).div_f64(times);
+        }
     }
 
     /// Charges `cost`, unless the backlog is over `burst`.
@@ -52,6 +63,11 @@ impl Rate {
     /// The speed at which `bytes` take `time`.
     pub fn of(bytes: u64, time: Duration) -> Self {
         Self((8.0 * bytes as f64 / time.as_secs_f64()) as u64)
+    }
+
+    /// Replaces this rate by the `new` one, and returns how many times as fast that is.
+    pub fn change_to(&mut self, new: Self) -> f64 {
+        new.0 as f64 / std::mem::replace(self, new).0.max(1) as f64
     }
 
     pub fn times(self, factor: f64) -> Self {

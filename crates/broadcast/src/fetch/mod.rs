@@ -192,7 +192,7 @@ impl Fetcher {
         if !env.cluster.settings().repair {
             return Vec::new();
         }
-        self.requests.begin_round(env.now);
+        self.requests.begin_round(env, &out.law);
         let timing = Timing { env, assembly, feed: &self.feed, is_following: out.is_following() };
         let round = Round::new(timing, out, &self.plan, &self.catalogue, &mut self.requests);
         let Summary { wake_at, named, visited, orders } = round.run();

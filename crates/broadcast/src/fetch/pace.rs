@@ -5,13 +5,17 @@
 //! - The *steady* pace needs no evidence. It is one that any node can bear.
 //! - Catching up may go faster, by requests that are *earned* by answers with no queue and little loss. Such
 //!   requests only replace answered ones, so they stop within a round trip of a queue forming anywhere on the way.
+//!
+//! What has been asked for ahead of the steady pace is owed in bytes, so a long wait ends sooner if that pace rises. A fall does
+//! not lengthen it, since those bytes were asked for while there was room for them.
 
 use std::time::Duration;
 
+use kestrel_link::SWEEP_PERIOD;
 use kestrel_link::io::env::Env;
 use kestrel_link::law::Law;
 use kestrel_link::policy::STANDING_QUEUE;
-use kestrel_link::rate_limiter::{Rate, RateLimiter};
+use kestrel_link::rate_limiter::{LONG_DEBT, Rate, RateLimiter};
 use kestrel_link::time::{Time, ms};
 use kestrel_link::wire::packet::MAX_DATAGRAM_BYTES;
 
@@ -33,6 +37,8 @@ const GREATEST_LOSS: f64 = 0.125;
 
 #[derive(Default)]
 pub(super) struct Pace {
+    /// The steady pace of the latest round.
+    rate: Rate,
     steady: RateLimiter,
     /// The half of the steady pace that is kept for live blocks.
     live: RateLimiter,
@@ -44,6 +50,15 @@ pub(super) struct Pace {
 }
 
 impl Pace {
+    /// Takes the steady pace that the `law` now allows, and returns how many times as fast as the last that is.
+    pub(super) fn follow(&mut self, env: &Env, law: &Law) -> f64 {
+        let rise = self.rate.change_to(steady_rate(env, law));
+        for debt in [&mut self.steady, &mut self.live, &mut self.doubtful] {
+            debt.speed_up(env.now, rise);
+        }
+        rise
+    }
+
     /// Charges a request for so many `packets`, or returns when to try again.
     pub(super) fn admit(
         &mut self,
@@ -54,16 +69,21 @@ impl Pace {
         has_own_pace: bool,
     ) -> Result<(), Time> {
         let (now, cost) = (env.now, steady_cost(env, law, packets));
+        let retry_at = |debt: &RateLimiter| match debt.backlog(now) > LONG_DEBT {
+            // The pace may rise meanwhile.
+            true => now + SWEEP_PERIOD,
+            false => debt.drains_to(BURST / 2),
+        };
         if has_own_pace {
             if !self.live.admit(now, 2 * cost, BURST) {
-                return Err(self.live.drains_to(BURST / 2));
+                return Err(retry_at(&self.live));
             }
             self.steady.charge(now, cost);
             return Ok(());
         }
         let is_earned = class == Class::Bulk && self.spend_earned(env, law, packets);
         let is_admitted = is_earned || self.steady.admit(now, cost, BURST);
-        is_admitted.then_some(()).ok_or(self.steady.drains_to(BURST / 2))
+        is_admitted.then_some(()).ok_or(retry_at(&self.steady))
     }
 
     fn spend_earned(&mut self, env: &Env, law: &Law, packets: usize) -> bool {
@@ -112,8 +132,12 @@ impl Pace {
 
 /// How long so many `packets` take at the steady pace.
 pub(super) fn steady_cost(env: &Env, law: &Law, packets: usize) -> Duration {
+    time_for(steady_rate(env, law), packets)
+}
+
+fn steady_rate(env: &Env, law: &Law) -> Rate {
     let most = env.link_rate.min(STEADY_LINK).times(STEADY_SHARE);
-    time_for(law.for_repair(most.times(law.slow_start(env.now))), packets)
+    law.for_repair(most.times(law.slow_start(env.now)))
 }
 
 fn time_for(rate: Rate, packets: usize) -> Duration {

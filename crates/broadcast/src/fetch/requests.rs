@@ -20,6 +20,7 @@ use crate::fetch::search::Search;
 use crate::fetch::want::{Class, Trust};
 use crate::serve::{HEADERS_PER_ANSWER, most_headers};
 use kestrel_link::io::outputs::Outputs;
+use kestrel_link::law::Law;
 
 /// A request for headers or for a block's tail goes to this many peers at once, since a timeout
 /// costs far more than the duplicate answers.
@@ -594,7 +595,9 @@ impl Requests {
     }
 
     /// Forgets the requests that have not been pursued lately, and a holder that has gone quiet.
-    pub(super) fn begin_round(&mut self, now: Time) {
+    pub(super) fn begin_round(&mut self, env: &Env, law: &Law) {
+        let now = env.now;
+        self.search.speed_up(now, self.pace.follow(env, law));
         self.bulk_room = self.peers.room();
         self.attempts.retain(|_, attempt| now < attempt.retry_at + ATTEMPT_LIFETIME);
         while let Some(first) = self.keys.first_entry()

@@ -111,6 +111,11 @@ impl Search {
         asked
     }
 
+    /// Notes that repair's pace has become so many `times` as fast.
+    pub(super) fn speed_up(&mut self, now: Time, times: f64) {
+        self.turns.iter_mut().for_each(|it| it.speed_up(now, times));
+    }
+
     /// Notes that an outsider has sent part of what it was asked for.
     pub(super) fn note_source(&mut self, now: Time, peer: ValidatorIndex) {
         self.source = Some((peer, now));

@@ -162,6 +162,8 @@ pub struct Server {
     askers: FxHashMap<ValidatorIndex, Asker>,
     /// By [`Class`].
     spent: [RateLimiter; 3],
+    /// The common rate that the law allowed when that was last looked at. What is owed is paid sooner once it rises.
+    rate: Rate,
     open_queries: usize,
     /// The reads that the open queries may make beyond one each.
     extra_reads: usize,
@@ -316,6 +318,8 @@ impl Server {
 
     /// Whether neither the peer's budget nor the common budget is spent.
     fn has_budget(&mut self, env: &Env, out: &Outputs, peer: ValidatorIndex) -> bool {
+        let rise = self.rate.change_to(out.law.for_repair(Rates::recent(env).common));
+        self.spent.iter_mut().for_each(|it| it.speed_up(env.now, rise));
         let asker = self.askers.entry(peer).or_default();
         // The second half of the common burst is kept for light users, so that heavy users cannot
         // shut them out. The less a peer has used, the further into that half it may go. A heavy

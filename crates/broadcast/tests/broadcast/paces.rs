@@ -43,6 +43,34 @@ fn an_awaited_live_block_does_not_wait_for_catching_up() {
     assert!(completed(&net, &chain[..100]) < 50);
 }
 
+// Bug 3400.
+#[test]
+fn repair_goes_on_within_seconds_once_a_very_slow_link_has_mended() {
+    for slow_slots in [16, 20, 24] {
+        let mut net = Net::new(with_links(8, 100));
+        let mut chain = net.chain(0..5, 300_000);
+        // Behind its full link the node gets a tenth of what it is sent, and gets that late.
+        let sound =
+            std::mem::replace(&mut net.distance, |_, to| if to == LAGGARD { 600 } else { 20 });
+        let mut rng = fastrand::Rng::with_seed(slow_slots);
+        net.meddler = Box::new(move |_, to, body| {
+            (to != LAGGARD || shred_in(&body).is_none() || rng.f64() < 0.1).then_some(body)
+        });
+        for slot in (5..5 + slow_slots).filter(|it| it % 8 != LAGGARD as u64) {
+            chain.push(net.publish(slot, chain.last().copied(), &bytes(300_000, slot)));
+            net.set_root(LAGGARD, chain[chain.len() - 2]);
+        }
+        let grant = net.nodes[LAGGARD].protocol.link().out.law.grant();
+        assert!(grant.is_some_and(|it| it.0 < 5_000_000), "{grant:?}");
+        let missed = chain.len();
+        (net.distance, net.meddler) = (sound, Box::new(|_, _, body| Some(body)));
+        for slot in (5 + slow_slots..14 + slow_slots).filter(|it| it % 8 != LAGGARD as u64) {
+            chain.push(net.publish(slot, chain.last().copied(), &bytes(300_000, slot)));
+        }
+        assert_eq!(completed(&net, &chain[..missed]), missed, "after {slow_slots} slots");
+    }
+}
+
 #[test]
 fn more_live_blocks_than_the_pace_can_carry_do_not_stop_catching_up() {
     let (mut net, mut chain) = far_behind();
