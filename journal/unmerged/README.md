@@ -1,6 +1,6 @@
 # Work that is not merged
 
-Apply each with `git apply --3way`.
+[Stricter weights for the law](flow-weights.md) are a page. Apply each of the others with `git apply --3way`.
 
 | patch | what it is | why it waits |
 | --- | --- | --- |

@@ -101,7 +101,7 @@ pub struct Status {
     pub capacity_bytes_per_second: u64,
     /// Whether the network has lately been at its limit. Otherwise the capacity is only an upper bound.
     pub capacity_measured: bool,
-    /// Whether the node has for seconds been sent more than it handles.
+    /// Whether the node has for seconds been sent more than its link, its processor or its disk handles.
     pub overloaded: bool,
     /// Which of its own parts cannot keep up, if any.
     pub bottleneck: Option<Bottleneck>,

@@ -20,6 +20,9 @@ const MAX_QUEUED_BYTES: usize = 32 << 20;
 /// slots' records then count as queued. Before that they do not, so a busy disk costs no early block.
 const STALLED_AFTER: Duration = ms(1500);
 
+/// A disk is behind the stream once a write has waited this long (O1).
+const BEHIND_AFTER: Duration = ms(2000);
+
 /// A disk hangs if writes have waited this long, and it has finished none. That is a disk fault.
 const HUNG_AFTER: Duration = ms(10_000);
 
@@ -148,6 +151,11 @@ impl WriteQueue {
 
     fn is_stalled(&self, now: Time) -> bool {
         self.queued_at.front().is_some_and(|&at| now >= at + STALLED_AFTER)
+    }
+
+    /// Whether the disk takes less than the stream. A pause of the whole process does not count.
+    pub fn is_behind(&self, env: &Env) -> bool {
+        self.queued_at.front().is_some_and(|&at| env.now >= at.max(env.awake_since) + BEHIND_AFTER)
     }
 
     /// How many more bytes may wait for the disk, if this node's own blocks hold `unrecorded` bytes.

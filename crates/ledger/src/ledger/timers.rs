@@ -179,6 +179,9 @@ impl Ledger {
         self.follow_roots(link, broadcast);
         self.write_queue.end_fault_if_over(&link.env, &mut self.out);
         self.write_queue.look_for_hang(&link.env, &mut self.out);
+        if self.write_queue.is_behind(&link.env) {
+            link.out.law.note_slow_disk(link.env.now);
+        }
         for (block, since) in std::mem::take(&mut self.unstored) {
             self.fail_unless_stored(link, broadcast, block, since);
         }

@@ -79,6 +79,8 @@ pub(super) struct Line {
     /// When a datagram of `process` last came that was no repeat.
     fresh_at: Time,
     pub(super) counts: Counts,
+    /// How many datagrams this node has numbered for the peer. It wraps.
+    pub(super) own_numbers: u32,
     first_class: Stream,
     messages: Stream,
     /// The classes from 1 on, up to the highest that has been used.
@@ -132,6 +134,7 @@ impl Line {
     /// The number for the next datagram of `class` to this peer.
     #[inline]
     pub(super) fn take_number(&mut self, class: Class) -> u64 {
+        self.own_numbers = self.own_numbers.wrapping_add(1);
         let stream = self.stream(class);
         stream.next += 1;
         stream.next - 1

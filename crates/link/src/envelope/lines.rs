@@ -128,6 +128,11 @@ impl Lines {
         self.read(peer, |line| line.counts).unwrap_or_default()
     }
 
+    /// How many datagrams this node has numbered for `peer`, which wraps, and how often the peer has restarted.
+    pub(crate) fn numbers_and_restarts(&self, peer: ValidatorIndex) -> (u32, u32) {
+        self.read(peer, |line| (line.own_numbers, line.counts.restarts)).unwrap_or_default()
+    }
+
     /// Shows `visit` the counts of each peer that has been heard since the last call. Its [`Counts::least_lag`] then
     /// begins anew. `visit` must not use these lines.
     pub fn take_counts(&self, mut visit: impl FnMut(ValidatorIndex, &Counts)) {

@@ -20,7 +20,7 @@ const GROWTH: (f64, f64) = (0.08, 0.04);
 const HEADROOM: f64 = 1.25;
 /// The limit has gone once the grant is this many times what was carried, or this many times as much arrives without any
 /// delay as ever did at the limit.
-const MENDED: (f64, f64) = (1.5, 1.15);
+pub(super) const MENDED: (f64, f64) = (1.5, 1.15);
 /// The grant then doubles in this time, and has this headroom instead.
 const MENDED_DOUBLING: Duration = ms(500);
 const MENDED_HEADROOM: f64 = 2.0;

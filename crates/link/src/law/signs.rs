@@ -12,6 +12,7 @@ pub(super) struct Signs {
     /// The first and the latest of a run of periods in which more was sent to the node than it handled. Blocks come in bursts,
     /// so the run may have gaps.
     excess: (Time, Time),
+    /// The run is over at this time, or sooner if a period shows that the node keeps up.
     excess_ends: Time,
     overflowing_until: Time,
     bursts_feared_until: Time,
@@ -30,7 +31,10 @@ impl Signs {
             period.inward.is_some_and(|it| it.queue > FIRST_QUEUE || it.delay > LONG_DELAY);
         if is_short || is_held_up {
             self.excess = (if now < self.excess_ends { self.excess.0 } else { now }, now);
-            self.excess_ends = now + given.slot_len + SHORT_FOR;
+            // A starved node has few periods, and hears nothing in some of them. So only a long silence ends the run.
+            self.excess_ends = now + given.slot_len + FRESH_FOR;
+        } else if period.inward.is_some() && now >= self.excess.1 + given.slot_len + SHORT_FOR {
+            self.excess_ends = self.excess_ends.min(now);
         }
         // Stalls delay both ways.
         if let (Some(inward), Some(outward)) = (period.inward, period.outward)

@@ -18,6 +18,10 @@ struct World {
     probed: Option<f64>,
     /// So many senders skip three numbers of four, and claim an ever longer delay.
     liars: u32,
+    /// So many of them instead claim a million datagrams in each period, with no loss or delay.
+    hiders: u32,
+    /// The seconds that the node's clock gains in a second.
+    slew: f64,
     are_sets_short: bool,
     /// Whether the node sends all this, and the others tell it in receipts what has come.
     is_outward: bool,
@@ -35,6 +39,8 @@ const CALM: World = World {
     loss: 0.0,
     probed: None,
     liars: 0,
+    hiders: 0,
+    slew: 0.0,
     are_sets_short: false,
     is_outward: false,
     is_heeded: true,
@@ -46,8 +52,13 @@ struct Rig {
     law: Law,
     now: Time,
     queue: f64,
+    /// The seconds that the node's clock has gained.
+    gained: f64,
+    /// What the node has numbered for each of the others.
+    numbered: f64,
     /// How many times the voice of another sender a liar has, beyond that.
     liars_voice: f64,
+    are_hiders_unstaked: bool,
     sums: [(f64, f64); SENDERS as usize],
 }
 
@@ -92,6 +103,8 @@ impl Rig {
             true => self.law.traffic.sent += bytes(datagrams(offered)),
             false => self.law.traffic.received += bytes(handled),
         }
+        self.gained += seconds * world.slew;
+        self.numbered += datagrams(offered);
         for (peer, sums) in (0..).zip(&mut self.sums) {
             let is_liar = peer < world.liars;
             if world.are_others_silent && !is_liar {
@@ -100,25 +113,30 @@ impl Rig {
             sums.0 += datagrams(passed + dropped) * if is_liar { 4.0 } else { 1.0 };
             sums.1 += handled;
             let lie = if is_liar { (self.now - Time(0)).as_secs_f64() / 2.0 } else { 0.0 };
+            let mut delay = world.route + self.queue + lie;
+            if peer < world.hiders {
+                (*sums, delay) = ((sums.1 + 1e6, sums.1 + 1e6), 0.0);
+            }
+            let micros = |seconds: f64| (seconds * 1e6) as i32 as u32;
+            let (delay_in, delay_out) = if world.is_outward { (0.0, delay) } else { (delay, 0.0) };
             // The clocks differ by just under what their wrapping hides.
-            let lag = (((world.route + self.queue + lie) * 1e6) as u32).wrapping_sub(50_000);
-            let sample = Sample { sent: sums.0 as u32, handled: sums.1 as u32, lag, process: 0 };
-            let (peer, Sample { sent: numbers, handled, .. }) = (ValidatorIndex(peer), sample);
+            let ahead = self.gained - 0.05;
+            let (lag_in, lag_out) = (micros(delay_in + ahead), micros(delay_out - ahead));
+            // The other way has only messages, which show that the paths lose nothing.
+            let messages = (self.now - Time(0)).as_millis() as u32;
+            let (stream, messages) =
+                ([sums.0, sums.1, self.numbered].map(|it| it as u32), [messages; 3]);
+            let ([sent, handled, _], out) =
+                if world.is_outward { (messages, stream) } else { (stream, messages) };
+            let peer = ValidatorIndex(peer);
+            let sample =
+                Sample { sent, handled, known: handled, lag: lag_in, lag_back: None, process: 0 };
+            self.law.inward.note(self.now, peer, sample);
+            let time = Head::time_of(self.now).wrapping_sub(lag_in);
+            let (echo, [numbers, handled, own_numbers]) = (time.wrapping_sub(lag_out), out);
             let grant = if is_liar { 1 } else { Receipt::UNLIMITED };
-            let receipt = Receipt { echo: 0, held: 0, numbers, handled, grant, cause: None };
-            match world.is_outward {
-                true => self.law.note_receipt(self.now, peer, (&receipt, lag), &Counts::default()),
-                false => self.law.inward.note(self.now, peer, sample),
-            }
-            if world.is_outward {
-                // The receipts themselves arrive, which shows that the paths lose nothing.
-                let sent = (self.now - Time(0)).as_millis() as u32;
-                self.law.inward.note(
-                    self.now,
-                    peer,
-                    Sample { sent, handled: sent, lag: 0, process: 0 },
-                );
-            }
+            let receipt = Receipt { echo, held: 0, numbers, handled, grant, cause: None };
+            self.law.note_receipt(self.now, peer, (&receipt, time), (own_numbers, 0));
         }
         let given = Circumstances {
             are_sets_short: world.are_sets_short || dropped > 0.2 * offered,
@@ -129,6 +147,9 @@ impl Rig {
             declared: Rate::mbit(1000),
         };
         self.law.end_period(self.now, &given, |peer| {
+            if peer.0 < world.hiders && self.are_hiders_unstaked {
+                return 0.0;
+            }
             (1.0 + if peer.0 < world.liars { self.liars_voice } else { 0.0 }) / f64::from(SENDERS)
         });
         self.law.grant().map(mbit)
@@ -317,4 +338,93 @@ fn liars_cannot_hide_a_policer_from_an_idle_node() {
     let (mut rig, policed) = (Rig::default(), World { buffer: 0.0, liars: 3, ..CALM });
     rig.run(World { offered_mbit: 4.0, ..policed }, 10);
     assert!(rig.run(World { offered_mbit: 200.0, ..policed }, 10)[9].is_some());
+}
+
+/// Whether an overload of three times the link brings a grant within a second, in spite of so many `hiders`.
+fn finds_its_limit(mut rig: Rig, hiders: u32, is_outward: bool) -> bool {
+    rig.run(World { hiders, is_outward, ..CALM }, 20);
+    rig.run(World { offered_mbit: 300.0, hiders, is_outward, ..CALM }, 10)[9].is_some()
+}
+
+// Bug 3406.
+#[test]
+fn receipts_that_claim_more_datagrams_than_were_sent_hide_no_limit() {
+    assert!(finds_its_limit(Rig::default(), 1, true));
+}
+
+#[test]
+fn a_flood_with_false_times_from_members_without_stake_hides_no_limit() {
+    assert!(finds_its_limit(Rig { are_hiders_unstaked: true, ..Rig::default() }, 5, false));
+}
+
+// Bug 3101. The slew is the most that chrony makes by default.
+#[test]
+fn a_slewed_clock_is_no_limit_and_hides_none() {
+    for (slew, is_outward) in [(0.083, false), (0.083, true), (-0.083, false), (-0.083, true)] {
+        let (mut rig, calm) = (Rig::default(), World { is_outward, ..CALM });
+        rig.run(calm, 20);
+        for (slew, periods) in [(slew, 90), (0.0, 250)] {
+            for _ in 0..periods {
+                assert_eq!(rig.period(World { slew, ..calm }), None);
+                assert!(!rig.law.is_overloaded(rig.now) && !rig.law.fears_bursts(rig.now));
+            }
+        }
+        rig.run(World { slew, ..calm }, 20);
+        assert!(rig.run(World { slew, offered_mbit: 300.0, ..calm }, 10)[9].is_some());
+    }
+}
+
+// Bugs 2501 and 3011.
+#[test]
+fn a_grant_from_a_busy_spell_ends_once_the_same_load_is_carried_and_stays_under_a_lighter_one() {
+    for (offered_mbit, stays) in [(40.0, false), (15.0, true)] {
+        let mut rig = Rig::warmed();
+        for nth in 0..100 {
+            rig.law.note_held_up(rig.now);
+            // Datagrams wait ever longer for a processor, and are then all handled.
+            let waited = if nth % 20 < 12 { 0.0 } else { 0.04 * f64::from(nth % 20 - 11) };
+            rig.period(World { route: CALM.route + waited, is_heeded: false, ..CALM });
+        }
+        assert!(rig.law.grant().is_some());
+        let grants = rig.run(World { offered_mbit, ..CALM }, 30);
+        assert_eq!(grants[29].is_some(), stays, "{grants:?}");
+    }
+}
+
+// Bug 3010.
+#[test]
+fn a_grant_from_a_spell_of_loss_ends_once_more_than_it_had_measured_is_carried() {
+    let mut rig = Rig::warmed();
+    assert!(rig.run(World { loss: 0.6, are_sets_short: true, ..CALM }, 14)[13].is_some());
+    let grants = rig.run(CALM, 60);
+    assert_eq!(grants[59], None, "{grants:?}");
+}
+
+// Bug 3410.
+#[test]
+fn a_starved_node_stays_overloaded_through_long_periods_in_which_it_hears_nothing() {
+    let (mut rig, world) = (Rig::warmed(), World { link_mbit: 4.0, is_heeded: false, ..CALM });
+    rig.run(world, 40);
+    for _ in 0..10 {
+        for world in [World { are_others_silent: true, ..world }, world, world] {
+            rig.now = rig.now + ms(700);
+            assert!(rig.law.is_overloaded(rig.now));
+            rig.period(world);
+        }
+    }
+    assert!(!rig.law.is_overloaded(rig.now + ms(4000)));
+}
+
+// Bug 3010.
+#[test]
+fn a_grant_near_the_load_ends_within_three_seconds_only_if_a_narrowed_path_explains_it() {
+    for has_narrowed in [false, true] {
+        let mut rig = Rig::warmed();
+        let lossy = World { loss: 0.25, are_sets_short: true, is_heeded: false, ..CALM };
+        assert!(rig.run(lossy, 8)[7].is_some());
+        if has_narrowed {
+            rig.law.note_narrowed_path(rig.now);
+        }
+        assert_eq!(rig.run(World { is_heeded: false, ..CALM }, 30)[29].is_none(), has_narrowed);
+    }
 }

@@ -69,6 +69,8 @@ pub struct Sizes {
     pub(super) due_for_trial: BTreeSet<ValidatorIndex>,
     /// The peers whose sizes are in doubt.
     pub(super) suspects: BTreeSet<ValidatorIndex>,
+    /// Whether either end has found a path to lose its size, since this was last taken.
+    pub has_narrowed: bool,
 }
 
 impl Default for Sizes {
@@ -81,6 +83,7 @@ impl Default for Sizes {
             unusual,
             due_for_trial,
             suspects,
+            has_narrowed: false,
         }
     }
 }
@@ -217,8 +220,12 @@ impl Sizes {
     }
 
     fn change(&mut self, peer: ValidatorIndex, edit: impl FnOnce(&mut Path)) {
-        let mut path = *self.path(peer);
+        let (before, mut path) = (*self.path(peer), *self.path(peer));
         edit(&mut path);
+        let usual_part = |it: Path| it.found.min(USUAL_PATH.found);
+        self.has_narrowed |= path.told < before.told
+            || usual_part(path) < usual_part(before)
+            || (path.refuses_jumbo && !before.refuses_jumbo);
         match path == USUAL_PATH {
             true => self.unusual.remove(&peer),
             false => self.unusual.insert(peer, path),

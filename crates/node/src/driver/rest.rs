@@ -62,7 +62,9 @@ impl Rests {
         began: Instant,
         datagrams: usize,
     ) {
-        let (now, beat) = (core.now, self.follow_load(core, datagrams));
+        // Every length here counts from the turn's beginning, and the core's time has moved on with each read.
+        let now = core.host.clock.monotonic.now() - began.elapsed();
+        let beat = self.follow_load(core, datagrams);
         core.host.shards.set_beat(self.beat(core));
         // The port that the node has left cannot wake the thread.
         let must_poll = core.host.listener.former().is_some();

@@ -97,7 +97,7 @@ impl ShardThread {
         let (mut inbox, mut sent_at) = (None, Time(0));
         loop {
             let began = self.setting.clock.now();
-            if !self.take_posts(began) {
+            if !self.take_posts() {
                 return;
             }
             let is_held_up = self.shard.as_ref().is_some_and(|it| it.is_held_up());
@@ -138,7 +138,7 @@ impl ShardThread {
     }
 
     /// Returns false if the thread is to end.
-    fn take_posts(&mut self, now: Time) -> bool {
+    fn take_posts(&mut self) -> bool {
         self.board().waker.begin_turn();
         for _ in 0..self.links.posts.len() {
             match self.links.posts.try_recv() {
@@ -159,6 +159,7 @@ impl ShardThread {
         }
         if let Some(shard) = &mut self.shard {
             let deliveries = self.links.boards[self.nth].backlog().take();
+            let now = self.setting.clock.now();
             deliveries.into_iter().for_each(|it| shard.take(now, it));
         }
         true
@@ -191,7 +192,7 @@ impl ShardThread {
                 let reader = shard.as_ref().map(|it| (*nth, it.addressed_by().0, strays));
                 let sorted = trays.sort(inbox, reader, |ends, it| quic.takes(ends, it));
                 self.knock(sorted.given & !(1 << self.nth));
-                self.deliver(now, &sorted.own);
+                self.deliver(&sorted.own);
             }
         }
         let most = if found.share < FULLEST_WHILE_SENDING {
@@ -200,7 +201,7 @@ impl ShardThread {
             found.datagrams.max(1)
         };
         let taken = trays.take(self.nth, most, |buffer| match self.shard {
-            Some(_) => self.deliver(now, &Vec::from_iter(buffer.with_ends().map(|it| it.1))),
+            Some(_) => self.deliver(&Vec::from_iter(buffer.with_ends().map(|it| it.1))),
             None => {
                 trays.give_to_core(buffer);
                 self.knock(1 << CORE);
@@ -219,10 +220,12 @@ impl ShardThread {
         }
     }
 
-    fn deliver(&mut self, now: Time, datagrams: &[&[u8]]) {
+    fn deliver(&mut self, datagrams: &[&[u8]]) {
         if datagrams.is_empty() {
             return;
         }
+        // With a time from before a stall they would seem to have come early, and all later ones to have queued.
+        let now = self.setting.clock.now();
         self.board().packets.fetch_add(datagrams.len() as u64, Relaxed);
         self.board().bytes.fetch_add(datagrams.iter().map(|it| it.len() as u64).sum(), Relaxed);
         let (shard, Links { outbox, hook, .. }) = (self.shard.as_deref_mut(), &mut self.links);

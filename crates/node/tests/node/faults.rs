@@ -50,6 +50,32 @@ impl Hook for BadLink {
     }
 }
 
+// Bug 3407.
+#[test]
+fn datagrams_that_are_read_after_a_stall_in_mid_turn_get_the_time_after_it() {
+    const STALL: Duration = Duration::from_millis(20);
+    /// It sends its own node more than one read takes, and stalls after each read.
+    struct Stalling(Option<std::net::SocketAddr>, std::sync::mpsc::Sender<Time>);
+    impl Hook for Stalling {
+        fn incoming(&mut self, wire: &mut Wire, datagrams: &[&[u8]]) {
+            if !datagrams.is_empty() {
+                _ = self.1.send(wire.now());
+                std::thread::sleep(STALL);
+            } else if let Some(own) = self.0.take() {
+                let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+                (0..100).for_each(|_| _ = socket.send_to(b"junk", own).unwrap());
+            }
+        }
+    }
+    let (rig, (sender, reads)) = (Rig::new(1), std::sync::mpsc::channel());
+    let mut config = rig.config(0);
+    config.shards = kestrel_node::protocol::Width::new(1);
+    config.hook = Some(Box::new(Stalling(Some(rig.file.validators[0].address), sender)));
+    let _node = Node::start(config).unwrap();
+    let [first, second] = [(); 2].map(|()| reads.recv_timeout(Duration::from_secs(60)).unwrap());
+    assert!(second >= first + STALL);
+}
+
 #[test]
 fn a_block_crosses_links_that_a_hook_makes_slow_lossy_and_noisy() {
     let rig = Rig::new(6);

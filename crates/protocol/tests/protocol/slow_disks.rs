@@ -1,6 +1,6 @@
 //! A disk that hangs or fails is its own node's trouble. The node says so, and costs its peers nothing.
 
-use kestrel_protocol::{Counter, Event};
+use kestrel_protocol::{Bottleneck, Counter, Event};
 
 use crate::net::{Net, Node, ms};
 
@@ -31,10 +31,36 @@ fn assert_draws_no_traffic(trouble: impl FnOnce(&mut Node)) -> Net {
 #[test]
 fn a_node_whose_disk_hangs_is_not_sent_the_sets_that_it_drops_and_fetches_them_later() {
     let mut net = assert_draws_no_traffic(|node| node.stalled = Some(Vec::new()));
-    assert!(!net.nodes[TROUBLED].protocol.is_overloaded(net.now));
+    let law = &net.nodes[TROUBLED].protocol.link().out.law;
+    assert!(!law.misses_datagrams(net.now) && law.grant().is_none());
     net.unstall(TROUBLED);
     net.run(5000);
     assert_eq!(net.nodes[TROUBLED].protocol.tip(), net.nodes[0].protocol.tip());
+}
+
+// Bug 3402.
+#[test]
+fn a_node_whose_writes_have_waited_two_seconds_is_overloaded_by_its_disk_until_that_catches_up() {
+    let mut net = Net::of(4);
+    let status = |net: &Net, node: usize| {
+        let protocol = &net.nodes[node].protocol;
+        (protocol.is_overloaded(net.now), protocol.link().out.law.bottleneck(net.now))
+    };
+    net.nodes[TROUBLED].stalled = Some(Vec::new());
+    for slot in 0..20 {
+        net.publish(slot, None, &[7; 200_000]);
+        net.apply_one_write(TROUBLED);
+        match slot {
+            ..4 => assert_eq!(status(&net, TROUBLED), (false, None)),
+            10.. => assert_eq!(status(&net, TROUBLED), (true, Some(Bottleneck::Disk))),
+            _ => {}
+        }
+        assert_eq!(status(&net, 0), (false, None));
+    }
+    assert_eq!(net.nodes[TROUBLED].count(Counter::UnstoredSets), 0);
+    net.unstall(TROUBLED);
+    net.run(3100);
+    assert_eq!(status(&net, TROUBLED), (false, None));
 }
 
 #[test]
