@@ -198,7 +198,8 @@ impl Client {
     pub async fn allow_signing_from(&self, floor: Slot) -> bool {
         self.world.nodes[self.me].note(|model| {
             model.stored.floor_asked = model.stored.floor_asked.max(Some(floor));
-            (model.running.is_floor_asked, model.running.floor_at) = (true, self.world.now());
+            model.running.is_floor_asked = true;
+            model.running.floors_pending += 1;
         });
         let call = self.at_any_clock(self.node.allow_signing_from(self.slot_of(floor)));
         let answer = self.call(format!("allow_signing_from {floor}"), call).await;
