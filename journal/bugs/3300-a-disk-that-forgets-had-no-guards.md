@@ -12,6 +12,6 @@
   `witnesses_do_not_take_the_space_that_forgetting_frees`, `a_disk_that_has_filled_with_small_blocks_is_freed_by_the_first_call_to_forget`, and the explorer's seeds with bit 44.
 - **Cost:** A node that forgets makes one `fstatvfs` after a batch that is not all sets, while it holds forks.
   Its reserve grows by a sixteenth of the disk, up to 16 MiB, since the records of new blocks come back only with their segment. Without that, 3 of the first 40 seeds stayed behind.
-  Publishing, rooting and forgetting one block over gRPC took a median of 7.4 to 7.8 ms before and 7.4 to 8.7 ms after, in three alternating runs of 100. The later build had debug assertions.
+  Publishing, rooting and forgetting one block over gRPC took a median of 7.4 to 7.8 ms before and 7.4 to 8.7 ms after, in three alternating runs of 100. The folder was in memory, and the later build had debug assertions.
 - **Not enough by itself:** A seal does not cure 3301, since the root's block keeps the sealed segment. Copying the kept blocks forward would, but needs their roots and drops repeated too, and was not built.
   So blocks under 4 kB still free nothing while a kept block shares their segment, which is at most 64 MiB.

@@ -7,6 +7,6 @@
   wake-up, and an idle node syncs `head` after a second. A start warns when it erases a torn end.
 - **Tests:** `damage_to_the_record_of_a_confirmed_floor_never_passes_for_a_torn_write`, `the_upkeep_follows_the_last_commit_of_any_burst_within_one_period` and `a_store_says_where_it_erases_a_torn_end`.
 - **Cost:** One more write and sync for each floor, term or other instruction. Blocks and roots pay nothing.
-  Over gRPC on a busy machine whose syncs are quick, the median `AllowSigningFrom` took 0.36 to 0.57 ms before and 0.40 to 0.56 ms after, in three alternating runs of 100 calls.
+  Over gRPC on a busy machine, with the folder in memory so that the sync itself is free, the median `AllowSigningFrom` took 0.36 to 0.57 ms before and 0.40 to 0.56 ms after, in three alternating runs of 100 calls.
 - **What is left:** A crash within about 200 ms of another commit, together with damage to both copies of its record, still loses it. Closing that takes a second sync for every commit.
   Zeros look like a commit that was never written, so those get no warning.
