@@ -15,3 +15,6 @@
   Publishing, rooting and forgetting one block over gRPC took a median of 7.4 to 7.8 ms before and 7.4 to 8.7 ms after, in three alternating runs of 100. The folder was in memory, and the later build had debug assertions.
 - **Not enough by itself:** A seal does not cure 3301, since the root's block keeps the sealed segment. Copying the kept blocks forward would, but needs their roots and drops repeated too, and was not built.
   So blocks under 4 kB still free nothing while a kept block shares their segment, which is at most 64 MiB.
+- **What is left:** A burst of final blocks can spend the reserve before the client forgets, in segments that the root and the forks then keep. Sealing a starved segment once it has its full size made that rarer.
+  On the explorer's disks of 1 to 1.6 MB, half of which is reserve, 4 of 400 fresh seeds still stay behind, such as 18691697677247. In 3 more a disk fault stays, and the two that were read had filled with forks during a halt.
+  No run on real processes, with disks of 8 to 18 MB, has shown either. Copying the kept blocks forward should end the first.

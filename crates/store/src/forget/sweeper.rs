@@ -93,7 +93,8 @@ impl Sweeper {
         }
     }
 
-    /// Whether a write waits for the space of the last segment, and that has a forgotten block.
+    /// Whether a write waits for the space of the last segment, and that has a forgotten block. One that has taken much of
+    /// the reserve counts too, or the root's block would keep all of that from coming back.
     fn is_starved(&self) -> bool {
         let (reader, end) = (&self.reader, self.reader.shared.head.lock().synced);
         let has_forgotten = |(lane, kept_from): (Lane, Slot)| {
@@ -102,7 +103,9 @@ impl Sweeper {
             (link.frame.segment == end.segment).then_some(())
         };
         let must_seal = self.fullness.lock().must_seal(end.offset.into());
-        must_seal && reader.lanes().iter().zip(reader.kept_from()).find_map(has_forgotten).is_some()
+        must_seal
+            && (u64::from(end.offset) >= self.fullness.lock().largest_segment()
+                || reader.lanes().iter().zip(reader.kept_from()).find_map(has_forgotten).is_some())
     }
 
     /// Returns whether there may be more to remove.
