@@ -64,6 +64,11 @@ groups:
         expr: increase(kestrel_disk_damaged_blocks_total[1h]) > 0
         labels: { severity: warning }
         annotations: { summary: "Stored blocks were damaged, and fetched again. Check the disk." }
+      - alert: KestrelKeeperFails
+        expr: increase(kestrel_keeper_file_failures_total[1m]) > 0
+        for: 2m
+        labels: { severity: critical }
+        annotations: { summary: "The node cannot write its terms_dir, so it books no slots for other validators. See kestrel status." }
       - alert: KestrelRootStalled
         # A distance alone says nothing where consensus numbers its slots sparsely.
         expr: kestrel_slot - kestrel_root_slot > 150 and changes(kestrel_root_slot[2m]) == 0 and kestrel_ready == 1

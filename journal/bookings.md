@@ -31,7 +31,7 @@ All but the first were reasoned through, and not built.
    signing alone or a spare. The host's own disk cannot say which, since it may be from before the spare existed.
 2. **There must be a keeper.** A lone machine that was put back has the same input as one that was off, so it signs in both cases or in neither.
 3. **Under a third of the keepers may be faulty.** If a leader must sign while a share `d` is silent, two hosts can each hear a different `1 − d`. Those overlap in `1 − 2d`, and if that part is faulty,
-   each host sees an ordinary run. Under consensus a wiped keeper has the same input as a new one, which must answer.
+   each host sees an ordinary run. Under consensus a wiped keeper has the same input as a new one, which must answer. (That was too quick: [it can ask its peers](keepers-that-forget.md).)
 4. **Memory must not be cloned with a booking in hand.** Every design has a moment after its last check and before the signature. Booking ahead widens it to 2 s of slots, which is the price of adding no wait.
 
 ## The model

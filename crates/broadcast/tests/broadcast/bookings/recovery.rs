@@ -1,7 +1,7 @@
 //! Keepers that may have forgotten (B4, B10, B11, B13), and bookings that are given back (B12).
 
 use kestrel_broadcast::booking::BookingFault::Refused;
-use kestrel_broadcast::booking::file::{Doubt, KeptLine};
+use kestrel_broadcast::booking::file::{Doubt, KeptLine, PageName};
 use kestrel_broadcast::leader::errors::PublishError::NotBooked;
 use kestrel_link::time::{Time, WallOffset};
 use kestrel_link::wire::keeping::{Keeping, Roll};
@@ -247,4 +247,27 @@ fn a_release_that_comes_again_frees_no_slot_that_has_been_booked_since() {
     net.nodes[0].core.give_back(unused);
     net.nodes[0].core.open_slot(net.now, Slot(5), key(0).public()).unwrap();
     assert_eq!(net.attempt(0, 5), Err(NotBooked(Slot(5), Refused)));
+}
+
+#[test]
+fn among_many_with_loss_a_keeper_recovers_and_takes_no_liars_bar() {
+    let mut file = by_consensus([1; 100]);
+    file.validators.iter_mut().take(5).for_each(|it| it.books_slots = true);
+    let mut net = started(file);
+    assert!(net.signs(0, 5));
+    let page = PageName { key: key(0).public(), is_of_first_epoch: true };
+    for liar in (2..90).step_by(8) {
+        net.nodes[liar].kept.push(KeptLine::Barred(page, Slot(1 << 60)));
+        net.restart(liar, liar);
+    }
+    net.loss = 0.15;
+    net.cut_off(&Vec::from_iter(90..100));
+    net.restart_with(1, Vec::clear);
+    net.run(10_000);
+    assert_eq!(net.doubt(1), None);
+    let kept = &net.nodes[1].kept;
+    assert!(kept.contains(&KeptLine::Barred(page, Slot(0))));
+    assert!(
+        kept.iter().any(|it| matches!(it, KeptLine::Booked(name, Slot(5), _) if *name == page))
+    );
 }
