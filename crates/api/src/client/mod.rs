@@ -286,11 +286,14 @@ impl Client {
         Ok(Deliveries::new(self.stub().stream_blocks(request).await?.into_inner()))
     }
 
-    /// Waits for the block with this id. The node asks its peers for it if need be.
+    /// Waits for the block with this id. The node asks its peers for it if need be. Up to 1,024 such calls are made at
+    /// once, and further ones wait for their turns.
     pub async fn fetch_block(&self, id: BlockId) -> Result<Block, Status> {
+        let turn = self.turns.take_for_fetch().await;
         let request =
             self.request(proto::FetchBlockRequest { lane: self.lane, id: name_bytes(id.0) });
-        match Deliveries::new(self.stub().fetch_block(request).await?.into_inner()).next().await? {
+        let parts = stub(turn.channel()).fetch_block(request).await?.into_inner();
+        match Deliveries::new(parts).next().await? {
             Delivery::Block(block) => Ok(block),
             Delivery::Missed { .. } => Err(streams::ended()),
         }

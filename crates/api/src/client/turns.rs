@@ -1,4 +1,4 @@
-//! The turns of the client's messages, and the connections that carry them.
+//! The turns of the client's messages and fetches, and the connections that carry them.
 //!
 //! A node refuses a connection's waiting calls beyond 256. So messages wait here, by their peer, topic and size, and those
 //! that the client's own connection has no place for go on further ones.
@@ -14,7 +14,7 @@ use tokio::runtime::Handle;
 use tokio::time::sleep;
 use tonic::transport::{Channel, Endpoint};
 
-/// The messages on one connection, which leaves some calls for others.
+/// The messages and fetches on one connection, which leaves some calls for others.
 const CALLS: usize = 192;
 
 /// A peer's first call of each topic and size, and the further ones.
@@ -24,6 +24,9 @@ const TO_PEERS: [Bound; 2] =
 /// A call to the leaders stays open for as long as a dead one takes to fail, so one topic may need many.
 const TO_LEADERS: [Bound; 2] =
     [Bound { each: 1, all: CALLS }, Bound { each: 9 * CALLS, all: 9 * CALLS }];
+
+/// Together, as many fetches as a transport takes at once.
+const FETCHES: [Bound; 2] = [Bound { each: 1, all: 1 }, Bound { each: 1023, all: 1023 }];
 
 /// A further call counts once more for each so many bytes, since the node holds them while it waits.
 const BYTES_PER_TURN: usize = 1 << 20;
@@ -35,7 +38,8 @@ pub(super) struct Turns {
     /// Both are by topic, and by whether the message is long.
     to_peers: kestrel_messages::Turns<(PublicKey, Topic, bool)>,
     to_leaders: kestrel_messages::Turns<(Topic, bool)>,
-    /// Each turn holds its connection, which is how they are counted. The turns bound the further ones at 16.
+    fetches: kestrel_messages::Turns<()>,
+    /// Each turn holds its connection, which is how they are counted. The turns bound the further ones at 22.
     own: Arc<Channel>,
     further: Mutex<Vec<Weak<Channel>>>,
     endpoint: Endpoint,
@@ -60,6 +64,7 @@ impl Turns {
         Self {
             to_peers: kestrel_messages::Turns::new(TO_PEERS[0], TO_PEERS[1]),
             to_leaders: kestrel_messages::Turns::new(TO_LEADERS[0], TO_LEADERS[1]),
+            fetches: kestrel_messages::Turns::new(FETCHES[0], FETCHES[1]),
             own: channel.into(),
             further: Mutex::default(),
             endpoint,
@@ -70,10 +75,19 @@ impl Turns {
     /// Waits for the turn of `len` bytes to a peer, or with `None` to the leaders.
     pub(super) async fn take(&self, to: Option<PublicKey>, topic: Topic, len: usize) -> Turn {
         let (is_long, weight) = (len > SHORT_BYTES, 1 + len / BYTES_PER_TURN);
-        let _held = match to {
+        let held = match to {
             Some(to) => self.to_peers.take((to, topic, is_long), weight).await,
             None => self.to_leaders.take((topic, is_long), weight).await,
         };
+        self.on_a_connection(held)
+    }
+
+    /// Waits for the turn of a fetch of a block.
+    pub(super) async fn take_for_fetch(&self) -> Turn {
+        self.on_a_connection(self.fetches.take((), 1).await)
+    }
+
+    fn on_a_connection(&self, _held: Held) -> Turn {
         let own = Some(self.own.clone()).filter(|it| Arc::strong_count(it) <= CALLS + 1);
         Turn { channel: own.unwrap_or_else(|| self.further_connection()), _held }
     }

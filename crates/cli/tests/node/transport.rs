@@ -83,6 +83,31 @@ async fn a_store_serves_a_slot_whose_versions_do_not_fit_one_message() {
     assert!(fetched == versions[4]);
 }
 
+// Bug 3534.
+#[tokio::test]
+async fn a_client_may_have_more_fetches_open_than_one_connection_takes() {
+    let (net, clients) = launch(1).await;
+    let key = kestrel_node::read_key_file(&net.path("node-0/node.key")).unwrap();
+    let cluster = kestrel_node::read_validator_file(&net.path("validators.toml")).unwrap();
+    let mut shredder = Shredder::new(cluster.id(), key, cluster.settings().coding, Slot(2), None);
+    let coming = shredder.next_set(b"coming").header().block().unwrap();
+    let held = clients[0].publish(open(&clients, 1).await, None, "held").await.unwrap();
+    let mut fetches = tokio::task::JoinSet::new();
+    for client in std::iter::repeat_n(clients[0].clone(), 1000) {
+        fetches.spawn(async move { client.fetch_block(coming.id).await });
+    }
+    // This one is begun after all of those.
+    let client = clients[0].clone();
+    let last = tokio::spawn(async move { client.fetch_block(held.id).await });
+    patiently(last).await.unwrap().unwrap();
+    clients[0].deliveries().await.unwrap();
+    let slot = open(&clients, 2).await;
+    assert_eq!(clients[0].publish(slot, None, "coming").await.unwrap(), coming);
+    while let Some(fetch) = patiently(fetches.join_next()).await {
+        assert_eq!(fetch.unwrap().unwrap().to_vec(), b"coming");
+    }
+}
+
 #[tokio::test]
 async fn whatever_needs_the_ledger_says_so() {
     let (net, clients) = launch(1).await;
