@@ -78,8 +78,12 @@ impl Memory {
         Some((*info, kept.sets_of(ids).cloned().collect()))
     }
 
-    pub(super) fn highest_block(&self) -> Option<BlockRef> {
-        self.slots.values().rev().find_map(|kept| kept.blocks.first()).map(|(info, _)| info.block)
+    pub(super) fn highest_block_up_to(&self, last: Slot) -> Option<BlockRef> {
+        self.slots
+            .range(..=last)
+            .rev()
+            .find_map(|(_, kept)| kept.blocks.first())
+            .map(|(info, _)| info.block)
     }
 
     /// Drops the block that came first, if the blocks take more than the limit.

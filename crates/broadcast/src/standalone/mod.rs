@@ -477,7 +477,10 @@ impl Standalone {
 
     /// A full node whose polls went unanswered would take itself to be cut off.
     fn answer_poll(&mut self, peer: ValidatorIndex, nonce: Nonce) {
-        let (env, tip) = (&self.link.env, self.memory.highest_block());
+        let env = &self.link.env;
+        // A block that came while the clocks were ahead would tell the peer that its own clock is slow.
+        let last = env.schedule().latest_possible(env.now);
+        let tip = last.and_then(|last| self.memory.highest_block_up_to(last));
         self.link.out.send_message(env, peer, &Message::Tip(nonce, tip, env.cluster.digests(tip)));
     }
 

@@ -7,6 +7,7 @@ use kestrel_link::cluster::ValidatorFile;
 use kestrel_link::cluster::epoch::EpochSpec;
 use kestrel_link::cluster::opening::OpenError;
 use kestrel_link::schedule::ScheduleKind;
+use kestrel_link::time::WallOffset;
 use kestrel_shred::{BlockRef, Lanes, Slot};
 
 use crate::net::transports::{AMPLE, Net, bytes, file, key, validator};
@@ -367,4 +368,24 @@ fn a_node_that_is_cut_off_counts_its_unanswered_probes_as_polls() {
             }
         }
     }
+}
+
+// Bug 3504.
+#[test]
+fn a_poll_is_not_answered_with_a_block_of_a_slot_that_has_yet_to_come() {
+    let mut net = started(2, AMPLE);
+    let block = net.publish(0, 1, b"on time");
+    let set_clocks = |net: &mut Net, ahead_ms: i64| {
+        let (now, wall) = (net.now, WallOffset(ahead_ms * 1_000_000));
+        net.nodes.iter_mut().for_each(|it| it.core.set_wall_offset(now, wall));
+        net.run(1000);
+    };
+    set_clocks(&mut net, 3_600_000);
+    let slot = net.nodes[1].core.link().env.schedule().latest_possible(net.now).unwrap();
+    let early = net.slip(slot.0, b"early", &[1]);
+    set_clocks(&mut net, 0);
+    assert!(net.nodes[1].core.block(early).is_some());
+    net.nodes[1].tips.clear();
+    net.run(10_000);
+    assert_eq!(net.nodes[1].tips.last(), Some(&Some(block)));
 }

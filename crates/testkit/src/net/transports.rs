@@ -57,6 +57,8 @@ pub struct Node {
     pub linked: bool,
     /// How many messages with headers it has sent.
     pub showings: usize,
+    /// The tip in each of its answers to a poll.
+    pub tips: Vec<Option<BlockRef>>,
     /// Only nodes on the same side reach each other. A packet reaches each of those that has its receiver's key.
     pub side: u8,
     /// Each `Book` and `Booked` that it has sent.
@@ -134,6 +136,7 @@ impl Net {
             store: Store::default(),
             linked: true,
             showings: 0,
+            tips: Vec::new(),
             side: 0,
             bookings: Vec::new(),
             kept: Vec::new(),
@@ -194,6 +197,7 @@ impl Net {
                     Ok(Message::Shown(Shown::Headers(_) | Shown::Fingerprints(_))) => {
                         from.showings += 1
                     }
+                    Ok(Message::Tip(_, tip, _)) => from.tips.push(tip),
                     Ok(it @ (Message::Book(..) | Message::Booked(..))) => from.bookings.push(it),
                     _ => {}
                 }
