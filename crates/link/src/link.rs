@@ -331,9 +331,9 @@ impl Link {
         self.out.law.note_overflow(self.env.now);
     }
 
-    /// Declares the capacity of this node's link for the times when no running epoch lists the node.
+    /// Declares the capacity of this node's link for the times when no running epoch does.
     pub fn declare_link(&mut self, mbit: u32) {
-        self.env.unlisted_link_mbit = mbit;
+        self.env.configured_link_mbit = mbit;
         self.env.update_link_rate();
     }
 }

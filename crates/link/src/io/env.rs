@@ -50,8 +50,8 @@ pub struct Env {
     pub compute: Arc<dyn Compute>,
     /// The capacity of this node's link, as the running epoch declares it.
     pub link_rate: Rate,
-    /// The capacity that the operator declares for when the running epoch does not list the node, or 0.
-    pub unlisted_link_mbit: u32,
+    /// The capacity that the operator declares for when the running epoch does not, or 0.
+    pub configured_link_mbit: u32,
     /// The [length](crate::beat::length) of a busy thread's beat.
     pub beat: Duration,
     /// How many shards this process has.
@@ -93,7 +93,7 @@ impl Env {
             ticked_at: now,
             awake_since: now,
             link_rate: UNLIMITED_LINK_RATE,
-            unlisted_link_mbit: 0,
+            configured_link_mbit: 0,
         };
         env.update_link_rate();
         env
@@ -203,11 +203,11 @@ impl Env {
         }
     }
 
-    /// Reads this node's link capacity from the epoch that is running.
+    /// Reads this node's link capacity from the epoch that is running, or else from its config.
     pub fn update_link_rate(&mut self) {
         let member = self.me.and_then(|me| self.cluster.epoch_at(self.now).member(me));
-        let mbit = member.map_or(self.unlisted_link_mbit, |member| member.link_mbit);
-        let declared = Some(mbit).filter(|&mbit| mbit > 0);
+        let listed = member.map_or(0, |member| member.link_mbit);
+        let declared = [listed, self.configured_link_mbit].into_iter().find(|&mbit| mbit > 0);
         self.link_rate = declared.map_or(UNLIMITED_LINK_RATE, |mbit| Rate::mbit(mbit.into()));
     }
 }

@@ -204,7 +204,7 @@ impl Protocol {
         self.link.poll_vote()
     }
 
-    /// Declares the capacity of this node's link for the times when no running epoch lists the node.
+    /// Declares the capacity of this node's link for the times when no running epoch does.
     pub fn declare_link(&mut self, mbit: u32) {
         self.link.declare_link(mbit);
     }

@@ -97,3 +97,15 @@ fn a_newcomer_is_heard_as_itself_however_many_keys_start_like_its_own() {
     assert!((200..400).all(|nonce| probe(&sender, nonce) == newcomer), "and always from then on");
     assert!((0..200).all(|nonce| probe(&forger, nonce).is_none()));
 }
+
+// Bug 3453.
+#[test]
+fn a_validators_own_figure_for_its_link_counts_unless_its_entry_has_one() {
+    for (listed, expected) in [(0, 20), (50, 50)] {
+        let mut file = file([1; 2]);
+        file.validators[1].link_mbit = listed;
+        let mut net = Net::new(file);
+        net.nodes[1].protocol.declare_link(20);
+        assert_eq!(net.nodes[1].protocol.expected_link_mbit(net.now), expected);
+    }
+}
