@@ -25,11 +25,15 @@ impl Follow {
         self.upstreams.add(&link.env, &mut link.out, pinned)
     }
 
-    pub fn remove_upstream(&mut self, link: &mut Link, number: usize) {
-        if self.upstreams.is_trusted(number) {
+    ///
+    /// Returns whether it was trusted.
+    pub fn remove_upstream(&mut self, link: &mut Link, number: usize) -> bool {
+        let was_trusted = self.upstreams.is_trusted(number);
+        if was_trusted {
             self.trust.forget_requests();
         }
         self.upstreams.remove(&link.env, &mut link.out, number);
+        was_trusted
     }
 
     /// Gives the addresses to which an upstream's name resolves.

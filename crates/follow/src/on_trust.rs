@@ -38,6 +38,11 @@ impl Follow {
         self.trust.taken.extend(tips.into_iter().filter_map(|(lane, tip)| Some((lane, tip?))));
     }
 
+    /// Has the upstreams' tips [told](Told::Root) again, although the node has taken them before.
+    pub fn forget_taken(&mut self) {
+        self.trust.taken.clear();
+    }
+
     /// Notes for the operator why the node has refused what it was [told](Told).
     pub fn note_refusal(&mut self, now: Time, why: impl ToString) {
         self.trust.note_refusal(now, why);

@@ -85,23 +85,29 @@ pub(crate) fn open(
         protocol.set_max_root_age(age);
     }
     set_feed_policy(&mut protocol, config.feed.clone());
-    let start = match (config.start_cut.clone(), config.start.clone()) {
-        (Some(StartCut { cut, epoch, fill_from }), _) => Some((blocks_of(&cut), epoch, fill_from)),
-        (None, Some(Start { block, epoch, fill_from })) => {
-            Some((vec![Some(block)], epoch, fill_from))
-        }
-        (None, None) => None,
-    };
-    if let Some((cut, epoch, fill_from)) = start {
-        // The configuration is applied at every start, and must not undo a call that asked for more.
-        let fill_from = fill_from.map(|slot| slot.min(stored.fill_from.unwrap_or(slot)));
-        join_late(&mut protocol, &store.reader(), now, &cut, epoch, fill_from)
-            .map_err(StartError::Start)?;
-    }
+    take_start(&mut protocol, config, &store.reader(), now, stored.fill_from)?;
     Ok(Opened { store, protocol, tenure })
 }
 
-/// Fails if [`open`] would refuse the config's folder. It changes nothing, and the node may be running.
+/// Gives `protocol` the config's start, or the news that there is none.
+fn take_start(
+    protocol: &mut Protocol,
+    config: &Config,
+    reader: &Reader,
+    now: Time,
+    stored_fill_from: Option<Slot>,
+) -> Result<(), StartError> {
+    let (cut, epoch, fill_from) = match (config.start_cut.clone(), config.start.clone()) {
+        (Some(StartCut { cut, epoch, fill_from }), _) => (blocks_of(&cut), epoch, fill_from),
+        (None, Some(Start { block, epoch, fill_from })) => (vec![Some(block)], epoch, fill_from),
+        (None, None) => (vec![None; config.cluster.lanes().count()], None, None),
+    };
+    // The configuration is applied at every start, and must not undo a call that asked for more.
+    let fill_from = fill_from.map(|slot| slot.min(stored_fill_from.unwrap_or(slot)));
+    join_late(protocol, reader, now, &cut, epoch, fill_from).map_err(StartError::Start)
+}
+
+/// Fails if [`open`] would refuse the config's folder or its start. It changes nothing, and the node may be running.
 pub(crate) fn check(config: &Config) -> Result<(), StartError> {
     config.check()?;
     let mut reader = Reader::open_on(config.disk(), config.folder()?)?;
@@ -110,8 +116,10 @@ pub(crate) fn check(config: &Config) -> Result<(), StartError> {
     check_folder(config, &reader)?;
     let identity = Identity { keys: config.key.clone().into(), seed: 0 };
     let cluster = Arc::new(config.cluster.clone());
-    Protocol::new(cluster, identity, reader.recovered()?, Arc::new(Uncached), Time(0))?;
-    Ok(())
+    let now = Time(std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64);
+    let mut protocol =
+        Protocol::new(cluster, identity, reader.recovered()?, Arc::new(Uncached), now)?;
+    take_start(&mut protocol, config, &reader, now, None)
 }
 
 pub(crate) fn check_cluster(config: &Config, found: ClusterId) -> Result<(), StartError> {

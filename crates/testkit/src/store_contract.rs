@@ -386,6 +386,7 @@ impl History {
             has_seen_takeover: true,
             term_of: Some(kestrel_shred::PublicKey([5; 32])),
             starts: Vec::from_iter(start),
+            configured_starts: vec![self.rooted[1].id()],
             fill_from,
             file_digest: Some(78),
         }

@@ -28,6 +28,9 @@ use crate::io::storage::Recovered;
 /// After a long pause, the overdue slots are reported this many at a time.
 const REPORTS_PER_TICK: usize = 1024;
 
+/// The most opened slots whose reports wait for a start. Beyond this the earliest is dropped.
+const MAX_WITHHELD: usize = 1 << 16;
+
 /// A block confirms a clock if it completes no later than this after its slot's end.
 const BLOCK_DELAY: Duration = ms(1000);
 
@@ -83,6 +86,8 @@ pub struct Deadlines {
     next: Slot,
     /// The slots that the client has opened and whose deadlines have not passed, with those deadlines, the earliest first.
     opened: VecDeque<(Time, Slot)>,
+    /// The opened slots that fell due before an awaited start. That may yet be replaced by an earlier one.
+    withheld: BTreeSet<Slot>,
     /// The slots that are complete or invalid, among the live ones and those above the root that
     /// were jumped over.
     settled: BTreeSet<Slot>,
@@ -119,6 +124,7 @@ impl Deadlines {
             next: earliest(&progress),
             lanes: progress,
             opened: VecDeque::new(),
+            withheld: BTreeSet::new(),
             settled,
         }
     }
@@ -136,7 +142,7 @@ impl Deadlines {
     /// Reports `slot` missing if its deadline has passed, now that its only block has been voided.
     pub fn note_voided(&self, env: &Env, out: &mut Actions, forks: &Forks, slot: Slot) {
         let is_overdue = if env.schedule().is_opened_by_client() {
-            let is_waiting = self.opened.iter().any(|&(_, opened)| opened == slot);
+            let is_waiting = self.unjudged_openings().any(|opened| opened == slot);
             // If an epoch has removed the leader that was named, the slot is still to be opened.
             let is_open =
                 env.schedule().named_leader(slot).is_some() && env.cluster.knows_leader(slot);
@@ -164,6 +170,7 @@ impl Deadlines {
             |it: BlockInfo| it.block.slot > slot && it.parent.map(|it| it.slot) < Some(slot);
         if !forks.is_final(slot) {
             self.opened.retain(|&(_, opened)| opened != slot);
+            self.withheld.remove(&slot);
             let due = env.schedule().missing_at(slot);
             self.opened.insert(self.opened.partition_point(|it| it.0 <= due), (due, slot));
             self.settled.extend((forks.versions(slot) > 0).then_some(slot));
@@ -191,6 +198,9 @@ impl Deadlines {
         let (lane, root_slot) = (lanes.lane_of(root), lanes.slot_of(root));
         let end = env.schedule().soonest().slot_at(env.now).unwrap_or_default().min(root_slot);
         self.report_jumped(out, forks, lane, root_slot);
+        for slot in Vec::from_iter(self.withheld.extract_if(.., |&it| lanes.lane_of(it) == lane)) {
+            self.report(out, forks, slot);
+        }
         let is_reached = |slot| slot <= root && lanes.lane_of(slot) == lane;
         let passed = self.opened.iter().filter(|&&(_, slot)| is_reached(slot) && slot != root);
         passed.for_each(|&(_, slot)| self.report(out, forks, slot));
@@ -222,8 +232,11 @@ impl Deadlines {
             .map(|it| lanes.first_place(it));
         let on_the_clock =
             (first.0..end.0).map(Slot).filter(move |&it| lanes.slot_of(it) >= self.lanes[it].next);
-        let opened = self.opened.iter().map(|&(_, slot)| slot);
-        on_the_clock.chain(opened).filter(|&slot| !self.is_settled(slot))
+        on_the_clock.chain(self.unjudged_openings()).filter(|&slot| !self.is_settled(slot))
+    }
+
+    fn unjudged_openings(&self) -> impl Iterator<Item = Slot> {
+        self.opened.iter().map(|&(_, slot)| slot).chain(self.withheld.iter().copied())
     }
 
     pub fn is_settled(&self, slot: Slot) -> bool {
@@ -371,14 +384,18 @@ impl Deadlines {
             self.next = self.next.next();
         }
         while let Some((_, slot)) = self.opened.pop_front_if(|(due, _)| *due <= now) {
-            self.report(out, forks, slot);
+            if forks[slot].awaited_start().is_none_or(|start| slot >= start.slot) {
+                self.report(out, forks, slot);
+            } else if self.withheld.insert(slot) && self.withheld.len() > MAX_WITHHELD {
+                self.withheld.pop_first();
+            }
         }
     }
 
     /// Forgets the verdicts that can no longer matter.
     pub fn sweep(&mut self, env: &Env) {
         let (now, schedule) = (env.now, self.schedule(env));
-        let opened = BTreeSet::from_iter(self.opened.iter().map(|&(_, slot)| slot));
+        let opened = BTreeSet::from_iter(self.unjudged_openings());
         self.settled.retain(|&slot| {
             let is_pending = awaits_clock(&self.lanes, slot) || opened.contains(&slot);
             is_pending || now < schedule.live(slot).end

@@ -16,6 +16,9 @@ pub struct Instructions {
     pub signing_floor: Option<Slot>,
     /// The blocks at which the rooted chains are to start: at most one for each lane.
     pub starts: Vec<BlockRef>,
+    /// The starts in the config when it was last read. Only a config with other ones replaces `starts`.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub configured_starts: Vec<BlockRef>,
     /// The slot back to which the rooted chain is to be filled in.
     pub fill_from: Option<Slot>,
     /// The digest of the validator file's leaders at the last start, by which the next refuses a changed file (I8).

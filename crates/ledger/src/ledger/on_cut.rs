@@ -107,7 +107,8 @@ impl Ledger {
         }
         for (&(lane, tip), &status) in tips.iter().zip(statuses) {
             if let Some(tip) = tip.filter(|_| status != RootStatus::Rooted) {
-                self.finality[lane].accept(&link.env, &self.forks[lane], tip);
+                let is_relayed = matches!(naming, Naming::Relayed(_));
+                self.finality[lane].accept(&link.env, &self.forks[lane], tip, is_relayed);
             }
             if naming != Naming::RecalledStart && !is_behind {
                 self.note_named(link, lane, tip, naming);
@@ -133,6 +134,25 @@ impl Ledger {
             _ => Some(at),
         };
         self.readiness.roots[lane].note(&self.forks[lane], tip, at, dated);
+    }
+
+    /// Lets the client take back the roots that have been relayed so far, since an upstream is no longer trusted.
+    pub fn distrust_relayed_roots(&mut self) {
+        self.finality.values_mut().for_each(|lane| lane.distrust_relayed());
+    }
+
+    /// Whether these starts of a config were taken once, and the client or a root has replaced them since (D7).
+    pub fn has_replaced(&self, configured: &[BlockRef]) -> bool {
+        let instructions = &self.records.instructions;
+        instructions.configured_starts == configured && instructions.starts != configured
+    }
+
+    /// Notes that the config's starts have been taken. They matter only while some lane may start.
+    pub fn note_configured(&mut self, starts: Vec<BlockRef>) {
+        if self.forks.lanes().iter().any(|lane| self.may_start(lane)) {
+            self.records.instructions.configured_starts = starts;
+            self.records.write_next(&mut self.out);
+        }
     }
 
     /// The durable root of each lane.

@@ -27,7 +27,10 @@ impl Protocol {
     /// If [`add_upstream`](Self::add_upstream) has not returned `number`.
     pub fn remove_upstream(&mut self, now: Time, number: usize) {
         self.advance_to(now);
-        self.follow.remove_upstream(&mut self.link, number);
+        if self.follow.remove_upstream(&mut self.link, number) {
+            self.ledger.distrust_relayed_roots();
+            self.take_told_roots_anew();
+        }
     }
 
     /// Gives the addresses to which an upstream's name resolves. The first of them to answer is used.
@@ -152,6 +155,12 @@ impl Protocol {
         self.follow.trust_upstream(now, number);
         self.ledger.await_upstream();
         number
+    }
+
+    /// Forgets which roots the upstreams have told and what became of them, so that their next answers count in full.
+    pub(super) fn take_told_roots_anew(&mut self) {
+        self.follow.forget_taken();
+        self.told_roots = Default::default();
     }
 
     /// Gives the ledger what trusted upstreams have decided (F8).

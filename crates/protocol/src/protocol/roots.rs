@@ -40,19 +40,24 @@ impl Protocol {
         self.name_cut(now, &[Some(block)], Naming::RecalledStart)
     }
 
-    /// The same for a cut. Once the node has a root, it is ignored in each lane that awaits no start.
+    /// The same for a cut. Once the node has a root, it is ignored in each lane that awaits no start. So is
+    /// the cut of the last such call, in any process, if it has been replaced since.
     pub fn recall_start_cut(
         &mut self,
         now: Time,
         cut: &[Option<BlockRef>],
     ) -> Result<(), RootError> {
         let lanes = self.link.env.lanes();
+        let mut starts = Vec::from_iter(cut.iter().flatten().copied());
+        starts.sort();
         let is_open = |tip: &BlockRef| self.ledger.may_start(lanes.lane_of(tip.slot));
         let cut = Vec::from_iter(cut.iter().map(|tip| tip.filter(is_open)));
-        if cut.iter().all(Option::is_none) {
-            return RootError::check_cut(lanes, &cut);
+        RootError::check_cut(lanes, &cut)?;
+        if cut.iter().any(Option::is_some) && !self.ledger.has_replaced(&starts) {
+            self.name_cut(now, &cut, Naming::RecalledStart)?;
         }
-        self.name_cut(now, &cut, Naming::RecalledStart).map(drop)
+        self.ledger.note_configured(starts);
+        Ok(())
     }
 
     /// Whether the node has a root, or is writing its first. Its start can then no longer be replaced.
@@ -146,7 +151,10 @@ impl Protocol {
         now: Time,
         cut: &[Option<BlockRef>],
     ) -> Result<RootStatus, RootError> {
-        self.name_cut(now, cut, Naming::Start)
+        let status = self.name_cut(now, cut, Naming::Start)?;
+        // The start that this one replaces may have been an upstream's root too.
+        self.take_told_roots_anew();
+        Ok(status)
     }
 
     pub(super) fn name_cut(

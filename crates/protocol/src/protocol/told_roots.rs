@@ -3,10 +3,10 @@
 //! The ledger may accept a root, and refuse it only once it has fetched enough of its chain. Each root is told
 //! once, so that refusal stands until a later one of its lane is rooted.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_ledger::io::action::Event;
-use kestrel_shred::{BlockRef, Lanes};
+use kestrel_shred::{BlockRef, Lane, Lanes};
 
 /// Beyond this many roots that await their outcome, the earliest is forgotten.
 const MAX_PENDING: usize = 4096;
@@ -14,7 +14,7 @@ const MAX_PENDING: usize = 4096;
 #[derive(Default)]
 pub(super) struct ToldRoots {
     pending: BTreeSet<BlockRef>,
-    refused: Option<BlockRef>,
+    refused: BTreeMap<Lane, BlockRef>,
 }
 
 impl ToldRoots {
@@ -27,16 +27,18 @@ impl ToldRoots {
 
     pub(super) fn note(&mut self, lanes: Lanes, event: &Event) {
         match *event {
-            Event::RootRefused(root) if self.pending.remove(&root) => self.refused = Some(root),
+            Event::RootRefused(root) if self.pending.remove(&root) => {
+                self.refused.insert(lanes.lane_of(root.slot), root);
+            }
             Event::Rooted(root) if self.pending.remove(&root) => {
-                self.refused.take_if(|it| lanes.lane_of(it.slot) == lanes.lane_of(root.slot));
+                self.refused.remove(&lanes.lane_of(root.slot));
             }
             _ => {}
         }
     }
 
     pub(super) fn refusal(&self) -> Option<String> {
-        self.refused.map(|BlockRef { id, .. }| {
+        self.refused.values().next().map(|BlockRef { id, .. }| {
             format!(
                 "the upstream's root {id} does not descend from this node's; if this node's is wrong, \
                  start it on a new folder (`kestrel format`)"

@@ -1,10 +1,10 @@
 //! Followers without a client, which take their roots and epochs from an upstream that they trust (F8).
 
 use kestrel_protocol::{
-    Decided, EpochSpec, Event, FeedPolicy, Message, NotCurrent, NotReady, ScheduleKind,
+    Body, Decided, EpochSpec, Event, FeedPolicy, Message, NotCurrent, NotReady, ScheduleKind,
     UpstreamRoot, Validator, ValidatorFile,
 };
-use kestrel_shred::{Lanes, Slot};
+use kestrel_shred::{BlockRef, Lanes, Slot};
 
 use crate::currency::{SCHEDULES, VALIDATORS, finalize, net_of, net_on};
 use crate::fitness::ONE_LAPSE;
@@ -496,4 +496,51 @@ fn a_follower_with_a_fixed_set_says_that_it_refuses_its_upstreams_epochs() {
         let refusal = net.nodes[node].protocol.feed_status().refusal;
         assert_eq!(refusal, Some(kestrel_protocol::BadCluster::FixedSet.to_string()));
     }
+}
+
+/// A follower that has been told the last of three blocks, and gets no shred.
+fn follower_that_lacks_its_upstreams_root() -> (Net, usize, Vec<BlockRef>) {
+    let (mut net, mut chain) = (net_on(ScheduleKind::Consensus), Vec::new());
+    finalize(&mut net, &mut chain, 3, VALIDATORS, 150);
+    let node = follower(&mut net, &[UPSTREAM]);
+    net.meddler = Box::new(|_, _, body| matches!(body, Body::Message(_)).then_some(body));
+    net.run(2000);
+    assert_eq!(net.readiness(node), Err(NotReady::Behind));
+    (net, node, chain)
+}
+
+// Bug 3501.
+#[test]
+fn a_client_that_knows_less_than_the_upstream_does_not_take_back_the_upstreams_root() {
+    let (mut net, node, chain) = follower_that_lacks_its_upstreams_root();
+    net.set_root(node, chain[2]);
+    net.set_last_root(node, None);
+    assert_eq!(net.readiness(node), Err(NotReady::Behind));
+    net.meddler = Box::new(|_, _, body| Some(body));
+    net.run(5000);
+    let protocol = &net.nodes[node].protocol;
+    assert_eq!((protocol.root(), protocol.feed_status().refusal), (Some(chain[2]), None));
+}
+
+// Bug 3501.
+#[test]
+fn an_upstreams_root_is_taken_again_after_it_has_been_replaced_as_a_start() {
+    let (mut net, node, chain) = follower_that_lacks_its_upstreams_root();
+    for start in [chain[2], chain[0]] {
+        net.with(node, |it, now| it.start_from(now, start)).unwrap();
+        net.run(500);
+    }
+    net.meddler = Box::new(|_, _, body| Some(body));
+    net.run(5000);
+    let protocol = &net.nodes[node].protocol;
+    assert_eq!((protocol.root(), protocol.feed_status().refusal), (Some(chain[2]), None));
+}
+
+#[test]
+fn a_client_can_take_back_the_root_of_an_upstream_that_has_been_removed() {
+    let (mut net, node, chain) = follower_that_lacks_its_upstreams_root();
+    net.with(node, |protocol, now| protocol.remove_upstream(now, 0));
+    net.set_last_root(node, None);
+    assert!(net.nodes[node].saw(&Event::RootRefused(chain[2])));
+    assert_eq!(net.nodes[node].protocol.feed_status().refusal, None);
 }

@@ -29,6 +29,8 @@ struct Naming {
     first_at: Time,
     /// The number of the latest call that named it.
     call: u64,
+    /// Whether a trusted upstream has it as its root. A client that knows of no such block then only knows less.
+    is_relayed: bool,
 }
 
 #[derive(Default)]
@@ -152,11 +154,12 @@ impl LaneFinality {
     }
 
     /// Takes `asked` as the next root. It has passed both checks, and is not rooted yet.
-    pub fn accept(&mut self, env: &Env, forks: &LaneForks, asked: BlockRef) {
+    pub fn accept(&mut self, env: &Env, forks: &LaneForks, asked: BlockRef, is_relayed: bool) {
         let earlier = self.waiting.remove(&asked).or(self.displaced.remove(&asked));
         let named = NamedRoot { block: asked, at: earlier.map_or(env.now, |it| it.first_at) };
         self.calls += 1;
-        self.waiting.insert(asked, Naming { first_at: named.at, call: self.calls });
+        let is_relayed = is_relayed || earlier.is_some_and(|it| it.is_relayed);
+        self.waiting.insert(asked, Naming { first_at: named.at, call: self.calls, is_relayed });
         match forks.awaited_start() == Some(asked) {
             true => self.trail.start_at(named),
             false => self.target = Some(named),
@@ -275,11 +278,12 @@ impl LaneFinality {
         let signed_at = path.iter().filter_map(|block| self.signed.get(block)).max().copied();
         self.signed.retain(|&block, _| forks.may_be_rooted(block));
         if let Some(signed_at) = signed_at {
-            self.refuse_unconnected(out, forks, Slot(0), |root| root.at < signed_at);
+            self.refuse_unconnected(out, forks, Slot(0), |_, naming| naming.first_at < signed_at);
         }
     }
 
     /// Gives up on the roots that cannot be final if `last` is the latest block that is. `None` stands for genesis.
+    /// Those of trusted upstreams stay.
     pub fn take_back_after(
         &mut self,
         out: &mut Actions,
@@ -287,7 +291,17 @@ impl LaneFinality {
         last: Option<BlockRef>,
     ) {
         let from = last.map_or(Slot(0), |last| last.slot);
-        self.refuse_unconnected(out, forks, from, |root| Some(root.block) != last);
+        self.refuse_unconnected(out, forks, from, |root, naming| {
+            Some(root) != last && !naming.is_relayed
+        });
+    }
+
+    /// Lets the client take back the roots that have been relayed so far.
+    pub fn distrust_relayed(&mut self) {
+        self.waiting
+            .values_mut()
+            .chain(self.displaced.values_mut())
+            .for_each(|it| it.is_relayed = false);
     }
 
     /// Gives up on the roots that `is_wrong` picks, among those `from` a slot on that are being fetched. Only another
@@ -297,16 +311,15 @@ impl LaneFinality {
         out: &mut Actions,
         forks: &LaneForks,
         from: Slot,
-        is_wrong: impl Fn(&NamedRoot) -> bool,
+        is_wrong: impl Fn(BlockRef, &Naming) -> bool,
     ) {
         let is_fetched =
             |root| !forks.is_connected(Some(root)) && forks.awaited_start() != Some(root);
         let named = self.displaced.range(first_of(from)..).chain(&self.waiting);
-        let named =
-            named.map(|(&block, it)| NamedRoot { block, at: it.first_at }).chain(self.target);
-        let wrong =
-            named.filter(|it| it.block.slot >= from && is_wrong(it) && is_fetched(it.block));
-        Vec::from_iter(wrong.map(|it| it.block))
+        let wrong = named.filter(|&(&root, naming)| {
+            root.slot >= from && is_wrong(root, naming) && is_fetched(root)
+        });
+        Vec::from_iter(wrong.map(|(&root, _)| root))
             .into_iter()
             .for_each(|root| self.refuse(out, root));
     }
