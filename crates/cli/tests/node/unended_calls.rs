@@ -231,3 +231,18 @@ async fn calls_that_wait_do_not_hold_up_the_other_calls_of_their_connection() {
     assert_eq!(patiently(client.await_block(held.id)).await.unwrap().block, held);
     assert!(waits.try_join_next().is_none(), "one of the 256 has ended");
 }
+
+// Bug 3206.
+#[tokio::test]
+async fn the_nodes_own_subscriptions_take_no_clients_place() {
+    let (net, _clients) = Devnet::init(1, 0).launch().await;
+    let mut open = Vec::new();
+    for _ in 0..4 {
+        let client = net.up(0).await;
+        for _ in 0..64 {
+            open.push(client.subscribe(None).await.unwrap());
+        }
+    }
+    let refusal = net.up(0).await.subscribe(None).await.err().unwrap();
+    assert_eq!(refusal.code(), kestrel_api::Code::ResourceExhausted);
+}

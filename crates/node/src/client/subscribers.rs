@@ -10,7 +10,8 @@ pub(crate) use crate::client::feed::Feed;
 use crate::client::feed::{self, Feeder};
 use crate::error::Error;
 
-/// The most subscriptions that may be open. The same limit applies separately to byte streams.
+/// The most subscriptions that may be open. The same limit applies separately to byte streams, and to the
+/// filtered subscriptions, by which the program follows its own health.
 const MAX_QUEUES: usize = 256;
 
 /// How many of the latest events are kept, so that a replay can give them exactly.
@@ -30,8 +31,8 @@ pub struct TimedEvent {
     pub replayed: bool,
 }
 
-/// Whether a queue takes an item.
-type Filter<T> = fn(&T) -> bool;
+/// Whether a queue takes an item; `None` if it takes all.
+type Filter<T> = Option<fn(&T) -> bool>;
 
 /// The node's ends of the queues of all subscriptions, all byte streams or all deliveries.
 pub(crate) struct Queues<T = TimedEvent> {
@@ -52,16 +53,21 @@ impl<T: Clone> Queues<T> {
     }
 
     pub(crate) fn add(&mut self, only: Option<Lane>) -> Result<Feed<T>, Error> {
-        self.add_for(only, |_| true)
+        self.open(only, None)
     }
 
     pub(crate) fn add_for(
         &mut self,
         only: Option<Lane>,
-        takes: Filter<T>,
+        takes: fn(&T) -> bool,
     ) -> Result<Feed<T>, Error> {
+        self.open(only, Some(takes))
+    }
+
+    fn open(&mut self, only: Option<Lane>, takes: Filter<T>) -> Result<Feed<T>, Error> {
         self.queues.retain(|(queue, ..)| !queue.is_closed());
-        if self.queues.len() == MAX_QUEUES {
+        let alike = self.queues.iter().filter(|(.., it)| it.is_some() == takes.is_some());
+        if alike.count() == MAX_QUEUES {
             return Err(Error::TooManySubscribers);
         }
         let (feeder, feed) = feed::new();
@@ -72,7 +78,9 @@ impl<T: Clone> Queues<T> {
     /// Queues `item`. Readers that are waiting hear of it only by [`Self::wake`].
     pub(crate) fn deliver(&mut self, lane: Option<Lane>, item: &T) {
         self.queues.retain_mut(|(queue, only, takes)| {
-            if !takes(item) || only.zip(lane).is_some_and(|(only, lane)| only != lane) {
+            if takes.is_some_and(|takes| !takes(item))
+                || only.zip(lane).is_some_and(|(only, lane)| only != lane)
+            {
                 return true;
             } else if queue.is_closed() {
                 return false;

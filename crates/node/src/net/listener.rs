@@ -85,12 +85,16 @@ impl Listener {
         let wanted =
             default_bind(cluster, cluster.key(me), now + OPEN_AHEAD).expect("it is listed");
         let bound = self.socket.address();
-        let hears_it = bound.ip() == wanted.ip() || bound.ip().is_unspecified();
-        if wanted.port() == 0 || (hears_it && bound.port() == wanted.port()) {
+        let will_do = |it: SocketAddr| {
+            it.port() == wanted.port() && (it.ip() == wanted.ip() || it.ip().is_unspecified())
+        };
+        if wanted.port() == 0 || will_do(bound) {
             (self.serves, self.retry_at) = (listed, None);
             return false;
         }
-        match self.options.bind(wanted) {
+        // The socket that the node has just left still has its port.
+        let former = self.former().filter(|it| will_do(it.address()));
+        match former.map_or_else(|| self.options.bind(wanted).map(Arc::new), Ok) {
             Ok(socket) => {
                 tracing::info!(from = %bound, to = %wanted, "an epoch has moved this node");
                 self.move_to(socket);
@@ -105,14 +109,14 @@ impl Listener {
                 // Whoever has that port may be waiting for this one, so any other must do meanwhile.
                 self.serves = None;
                 let anywhere = self.options.bind(SocketAddr::new(bound.ip(), 0));
-                anywhere.map(|socket| self.move_to(socket)).is_ok()
+                anywhere.map(|socket| self.move_to(socket.into())).is_ok()
             }
         }
     }
 
-    fn move_to(&mut self, socket: Socket) {
+    fn move_to(&mut self, socket: Arc<Socket>) {
         self.address.send_replace(socket.address());
-        let former = std::mem::replace(&mut self.socket, Arc::new(socket));
+        let former = std::mem::replace(&mut self.socket, socket);
         self.former = Some((former, Instant::now() + OVERLAP));
     }
 }

@@ -88,6 +88,28 @@ fn a_validator_follows_its_port_both_while_running_and_from_an_empty_disk() {
     });
 }
 
+// Bug 3359.
+#[test]
+fn a_validator_returns_at_once_to_a_port_that_it_has_just_left() {
+    let mut rig = Rig::until(0, 2);
+    rig.file.schedule = ScheduleKind::Consensus;
+    let mover = Node::start(rig.config(0)).unwrap();
+    let (old, new) = (mover.address(), free_address(mover.address().ip()));
+    run(async {
+        for (slot, address) in [(1, new), (2, old)] {
+            let (before, mut spec) = (mover.address(), rig.epoch(slot, 1));
+            (spec.last_slot, spec.validators[0].address) = (Slot(slot), address);
+            mover.add_epoch(spec).await?;
+            mover.open_slot(Slot(slot), rig.keys[1].public()).await?;
+            while mover.address() == before {
+                pause().await;
+            }
+            assert_eq!(mover.address(), address);
+        }
+        Ok(())
+    });
+}
+
 #[test]
 fn two_validators_of_one_machine_exchange_their_ports() {
     exchange_ports(&Rig::until(0, 2));
