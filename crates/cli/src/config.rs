@@ -7,11 +7,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use kestrel_api::client::NodeStatus;
 use kestrel_api::server::{Options, RemoteSigner, ServeError, Tls};
 use kestrel_api::{Address, BadToken, Token};
 use kestrel_node::{
-    BlockId, Cluster, Config, EpochSpec, FeedPolicy, FileProblem, History, Lanes, PublicKey, Slot,
-    StartCut, TrustedUpstream, Upstream, read_key_file, read_validator_file, resolve_address,
+    BlockId, Cluster, ClusterId, Config, EpochSpec, FeedPolicy, FileProblem, History, Lanes,
+    PublicKey, Signer, Slot, StartCut, TrustedUpstream, Upstream, read_key_file,
+    read_validator_file, resolve_address,
 };
 use kestrel_protocol::Size;
 use serde::de::DeserializeOwned;
@@ -222,6 +224,22 @@ impl NodeFile {
     pub fn own_signing_key_file(&self) -> Option<&Path> {
         let file = self.signing_key_file.as_ref().unwrap_or(&self.key_file);
         self.remote_signer.is_none().then_some(file)
+    }
+
+    /// Fails if `status` is another node's, which has the API's address. A file that cannot be read is not compared.
+    pub fn check_own(&self, status: &NodeStatus) -> Result<()> {
+        /// The whole file would have its host names looked up.
+        #[derive(Deserialize)]
+        struct Head {
+            cluster: ClusterId,
+        }
+        if let Ok(Head { cluster }) = read_toml(&self.validator_file) {
+            ensure!(cluster == status.cluster, "it is of another cluster, {}", status.cluster);
+        }
+        let held = || Some(read_key_file(self.own_signing_key_file()?).ok()?.public());
+        let key = self.remote_signer.as_ref().map(Signer::public_key).or_else(held);
+        ensure!(key.is_none_or(|it| it == status.key), "it has another key, {}", status.key);
+        Ok(())
     }
 
     /// Reads the keys and the validator file.

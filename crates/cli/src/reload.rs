@@ -41,6 +41,7 @@ impl Settings {
     /// Reads the files that `file` names.
     pub fn read(file: &NodeFile) -> Result<(Config, Self)> {
         let (config, api, mut fixed) = (file.node()?, file.api()?, BTreeMap::new());
+        config.check()?;
         for (name, value) in file.table.clone() {
             match value {
                 Value::Table(table) => {

@@ -1,7 +1,7 @@
 //! A typed client of one node. The .proto says what each call promises, and how it can fail.
 //!
 //! Every failure is a [`Status`], and a node that cannot be reached, or whose connection breaks, gives
-//! `UNAVAILABLE`. The client never retries and never times out, because only the caller knows how long an answer is worth
+//! `UNAVAILABLE`. The client never retries a call and never times one out, because only the caller knows how long an answer is worth
 //! waiting for.
 //!
 //! ```no_run
@@ -68,6 +68,10 @@ const CONNECTION_WINDOW_BYTES: u32 = i32::MAX as u32;
 /// How often an idle TCP connection is probed. A stream that only waits, as a signer's does, would
 /// otherwise never learn that the node's machine has restarted.
 const KEEPALIVE: Duration = Duration::from_secs(5);
+
+/// How long a TCP connection may take to open. The kernel would go on for minutes, with up to a minute between its
+/// tries, and so be that late when the path has mended.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The metadata by which a node says that a failed `Publish` has made no block.
 pub(crate) const NO_BLOCK_KEY: &str = "kestrel-no-block";
@@ -139,6 +143,7 @@ impl Target {
         };
         let endpoint =
             endpoint.tcp_keepalive(Some(KEEPALIVE)).tcp_keepalive_interval(Some(KEEPALIVE));
+        let endpoint = endpoint.connect_timeout(CONNECT_TIMEOUT);
         let endpoint = endpoint.initial_connection_window_size(CONNECTION_WINDOW_BYTES);
         let endpoint = endpoint.max_frame_size(MAX_FRAME_BYTES);
         endpoint.connect().await.map(|channel| (endpoint, channel))

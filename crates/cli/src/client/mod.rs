@@ -121,9 +121,12 @@ impl Connection {
 
     async fn open(&self) -> Result<Client> {
         let config = self.setting(&self.config, "KESTREL_CONFIG");
-        let mut target = match (self.setting(&self.api, "KESTREL_API"), config) {
+        let address = self.setting(&self.api, "KESTREL_API");
+        let config =
+            config.filter(|_| address.is_none()).map(|it| NodeFile::read(&it)).transpose()?;
+        let mut target = match (address, &config) {
             (Some(address), _) => Target::new(address.display()),
-            (None, Some(config)) => target(&NodeFile::read(&config)?)?,
+            (None, Some(config)) => target(config)?,
             (None, None) => Target::new(Address::default()),
         };
         if let Some(file) = self.setting(&self.token_file, "KESTREL_TOKEN_FILE") {
@@ -132,7 +135,20 @@ impl Connection {
         if let Some(file) = self.setting(&self.ca_file, "KESTREL_CA_FILE") {
             target.authority = Some(read(&file)?);
         }
-        Client::connect(&target).await.context(NotConnected)
+        let client = Client::connect(&target).await.context(NotConnected)?;
+        // If the node gives no status, the command's own call will say why.
+        if let Some(config) = config
+            && let Ok(status) = client.status().await
+        {
+            let advice = || {
+                format!(
+                    "the node at {} is not this config's; to call it anyway, use --api",
+                    target.address
+                )
+            };
+            config.check_own(&status).with_context(advice)?;
+        }
+        Ok(client)
     }
 }
 

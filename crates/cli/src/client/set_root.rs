@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use kestrel_api::client::{Event, Subscription};
 use kestrel_api::{Client, Code, Status};
-use kestrel_shred::{BlockId, Lane};
+use kestrel_shred::{BlockId, BlockRef, Lane};
 use tokio::time::{sleep, timeout};
 
 use super::status::{POLL, may_pass};
@@ -74,14 +74,9 @@ pub async fn run(args: Args) -> Outcome {
             None => None,
         });
     }
-    let cut = Vec::from_iter(tips.iter().map(|tip| tip.map(|tip| tip.id)));
+    let cut = ids(&tips);
     let root = Vec::from_iter(tips.iter().copied().map(or_genesis)).join(" ");
-    // The subscription comes first, so that it cannot miss the outcome.
-    let events = deadline.call(client.subscribe(None)).await?;
-    // No event follows for a tip that its lane's root has reached: the node either has it rooted or refuses the cut.
-    let lanes = deadline.call(client.status()).await?.lanes;
-    let ahead = tips.iter().zip(&lanes).filter(|(tip, lane)| **tip > lane.root);
-    let awaited = Vec::from_iter(ahead.filter_map(|(tip, _)| tip.map(|tip| tip.id)));
+    let outcomes = deadline.call(Outcomes::watch(&client, &tips)).await?;
     let is_rooted = match (args.start, args.last) {
         (true, _) => deadline.call(client.start_from_cut(&cut)).await?,
         (_, true) => deadline.call(client.set_last_cut(&cut)).await?,
@@ -93,40 +88,60 @@ pub async fn run(args: Args) -> Outcome {
             return Ok(ExitCode::SUCCESS);
         }
         let outcome =
-            timeout(Duration::from_secs(args.wait.into()), rooted(&client, events, &cut, awaited))
-                .await;
+            timeout(Duration::from_secs(args.wait.into()), outcomes.rooted(&client, &tips)).await;
         outcome.map_err(|_| still_asking(&root, args.wait))??;
     }
     confirm!("rooted {root}");
     Ok(ExitCode::SUCCESS)
 }
 
-async fn rooted(
-    client: &Client,
-    mut events: Subscription,
-    cut: &[Option<BlockId>],
-    mut awaited: Vec<BlockId>,
-) -> Result<(), Status> {
-    while !awaited.is_empty() {
-        let event = match events.next().await {
-            // A long chain that connects at once cuts off even the fastest subscriber.
-            Err(cut_off) if cut_off.code() == Code::ResourceExhausted => {
-                events = client.subscribe_from_cut(cut).await?;
-                continue;
-            }
-            next => next?.event,
-        };
-        match event {
-            Event::Rooted(root) => awaited.retain(|&id| id != root.id),
-            Event::RootRefused(root) if awaited.contains(&root.id) => {
-                let why =
-                    format!("{root} does not descend from the root, or another root replaced it");
-                return Err(Status::failed_precondition(why));
-            }
-            _ => {}
-        }
+/// The live events, and the tips that are yet to be rooted.
+struct Outcomes {
+    events: Subscription,
+    awaited: Vec<BlockId>,
+}
+
+impl Outcomes {
+    /// This comes before the tips are named, so that it cannot miss what becomes of them.
+    async fn watch(client: &Client, tips: &[Option<BlockRef>]) -> Result<Self, Status> {
+        let events = client.subscribe(None).await?;
+        // No event follows for a tip that its lane's root has reached: the node either has it rooted or refuses the cut.
+        let lanes = client.status().await?.lanes;
+        let ahead = tips.iter().zip(&lanes).filter(|(tip, lane)| **tip > lane.root);
+        Ok(Self { events, awaited: ahead.filter_map(|(tip, _)| tip.map(|tip| tip.id)).collect() })
     }
-    Ok(())
+
+    async fn rooted(mut self, client: &Client, tips: &[Option<BlockRef>]) -> Result<(), Status> {
+        while !self.awaited.is_empty() {
+            let event = match self.events.next().await {
+                // A long chain that connects at once cuts off even the fastest subscriber. A replay would have
+                // the refusals of earlier tries too, so the node is asked again.
+                Err(cut_off) if cut_off.code() == Code::ResourceExhausted => {
+                    self = Self::watch(client, tips).await?;
+                    if client.set_cut(&ids(tips)).await? {
+                        break;
+                    }
+                    continue;
+                }
+                next => next?.event,
+            };
+            match event {
+                Event::Rooted(root) => self.awaited.retain(|&id| id != root.id),
+                Event::RootRefused(root) if self.awaited.contains(&root.id) => {
+                    let why = format!(
+                        "{root} does not descend from the root, or another root replaced it"
+                    );
+                    return Err(Status::failed_precondition(why));
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+}
+
+fn ids(tips: &[Option<BlockRef>]) -> Vec<Option<BlockId>> {
+    tips.iter().map(|tip| tip.map(|tip| tip.id)).collect()
 }
 
 fn still_asking(root: &str, seconds: u32) -> Status {

@@ -47,8 +47,9 @@ const FIRST_REPORT_PATIENCE: Duration = Duration::from_secs(10);
 pub async fn check(
     config: &Config,
     file: &NodeFile,
+    running: Option<&NodeStatus>,
 ) -> (Finding, Vec<i64>, (PathReport, SizeReport)) {
-    match probe(config, file).await {
+    match probe(config, running).await {
         Ok(mut prober) => {
             let paths = prober.check_paths(config.max_datagram_bytes).await;
             (prober.finding(), prober.clock_offsets_ms(), paths)
@@ -70,10 +71,10 @@ fn bind_of(config: &Config) -> Option<SocketAddr> {
     Some(config.bind.or(config.public_address.map(bind_for)).unwrap_or(usual))
 }
 
-async fn status_of_running_node(file: &NodeFile) -> Option<NodeStatus> {
+pub async fn status_of_running_node(file: &NodeFile) -> Option<NodeStatus> {
     let ask =
         async { anyhow::Ok(Client::connect(&crate::client::target(file)?).await?.status().await?) };
-    timeout(ROUND * 5, ask).await.ok()?.ok()
+    timeout(ROUND * 5, ask).await.ok()?.ok().filter(|it| file.check_own(it).is_ok())
 }
 
 /// What the node's own probes have found. The report is empty if the node is not running.
@@ -88,7 +89,10 @@ async fn paths_of_running_node(file: &NodeFile) -> (PathReport, SizeReport) {
     Default::default()
 }
 
-async fn probe<'a>(config: &'a Config, file: &NodeFile) -> Result<Prober<'a>, Finding> {
+async fn probe<'a>(
+    config: &'a Config,
+    running: Option<&NodeStatus>,
+) -> Result<Prober<'a>, Finding> {
     let (cluster, key) = (&config.cluster, config.validator_key());
     if (cluster.index_of(&key).is_none() || config.spare_key.is_some())
         && config.upstreams.len() + config.trusted_upstreams.len() > 0
@@ -120,10 +124,15 @@ async fn probe<'a>(config: &'a Config, file: &NodeFile) -> Result<Prober<'a>, Fi
         ));
     }
     let listed = cluster.address(me, now());
-    let (batched, socket) = match listen_on(bind, config) {
-        Ok(sockets) => sockets,
-        Err(error) => return Err(cannot_bind(file, bind, error).await),
-    };
+    if let Some(status) = running {
+        return Err(finding_of_running_node(status));
+    }
+    let (batched, socket) = listen_on(bind, config).map_err(|error| {
+        Finding::Failure(
+            format!("cannot listen on UDP {bind}: {error}"),
+            format!("see who has it with `ss -ulpn sport = {}`, or change `bind`", bind.port()),
+        )
+    })?;
     if let Some(moved) = config.public_address.filter(|&it| it != listed) {
         return Err(Finding::Unknown(format!(
             "peers answer at {moved} only once the node has announced it; start it, and see `kestrel peers`"
@@ -161,25 +170,19 @@ fn listen_on(address: SocketAddr, config: &Config) -> io::Result<(Socket, UdpSoc
     Ok((batched, socket))
 }
 
-async fn cannot_bind(file: &NodeFile, bind: SocketAddr, error: io::Error) -> Finding {
-    match status_of_running_node(file).await {
-        Some(status) if !status.warnings.is_empty() => Finding::Warning(
-            "the node is running, and has found faults in the set-up".into(),
-            status.warnings.join("; and "),
-        ),
-        Some(status) => Finding::Unknown(format!(
-            "the node is running and {}; stop it to probe each peer from its port",
-            match status.current {
-                _ if status.without_ledger => "has no ledger",
-                true => "is current",
-                false => "is not current",
-            }
-        )),
-        None => Finding::Failure(
-            format!("cannot listen on UDP {bind}: {error}"),
-            format!("see who has it with `ss -ulpn sport = {}`, or change `bind`", bind.port()),
-        ),
+fn finding_of_running_node(status: &NodeStatus) -> Finding {
+    if !status.warnings.is_empty() {
+        let seen = "the node is running, and has found faults in the set-up";
+        return Finding::Warning(seen.into(), status.warnings.join("; and "));
     }
+    let state = match status.current {
+        _ if status.without_ledger => "has no ledger",
+        true => "is current",
+        false => "is not current",
+    };
+    Finding::Unknown(format!(
+        "the node is running and {state}; stop it to probe each peer from its port"
+    ))
 }
 
 struct Prober<'a> {

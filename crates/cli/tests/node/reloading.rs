@@ -157,3 +157,13 @@ async fn a_command_trusts_the_nodes_own_certificate_or_its_authority_and_no_othe
     net.run(&format!("{by_name} sibling")).says(2, "certificate");
     net.at(0, "status --ca-file authority").says(2, "certificate");
 }
+
+// Bug 3306.
+#[tokio::test]
+async fn a_reload_takes_nothing_from_a_config_that_would_not_start() {
+    let (net, clients) = Devnet::init(1, 0).launch().await;
+    net.write(CONFIG, format!("max_datagram_bytes = 9000\n{}", net.text(CONFIG)));
+    net.write("node-0/api.token", "another-token-of-some-length");
+    reload(&net, 0, "max_datagram_bytes").await;
+    clients[0].allow_signing_from(kestrel_node::Slot(0)).await.unwrap();
+}

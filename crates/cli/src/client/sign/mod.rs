@@ -20,7 +20,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use self::guard::Guard;
 use self::records::{Records, default_record};
-pub use self::records::{migrate_record, note_new_key, note_use_in_node};
+pub use self::records::{check_use_in_node, migrate_record, note_new_key, note_use_in_node};
 use super::Connection;
 use crate::Outcome;
 use crate::log_queue::LogQueue;
@@ -50,6 +50,10 @@ pub struct Args {
 }
 
 const RECONNECT_AFTER: Duration = Duration::from_millis(200);
+
+/// How long a try may take until the node's first answer. After a cut, the kernel alone would try ever more seldom.
+/// The `Sign` call has no limit: one that was given up could still come, and throw out its successor.
+const TRY_PATIENCE: Duration = Duration::from_secs(5);
 
 /// What outlasts a connection.
 struct Life {
@@ -144,7 +148,8 @@ async fn serve(
     guard: &mut Guard,
     life: &mut Life,
 ) -> Result<Infallible> {
-    let (client, status) = match connect(args).await {
+    let tried = tokio::time::timeout(TRY_PATIENCE, connect(args)).await;
+    let (client, status) = match tried.map_err(|_| Status::unavailable("it does not answer"))? {
         // Files that have been right once may be wrong for a moment, while someone edits them.
         Err(error) if life.has_connected && !error.is::<Status>() => {
             Err(Status::unavailable(format!("{error:#}")))?

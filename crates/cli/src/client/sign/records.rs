@@ -15,6 +15,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use kestrel_node::sync_name;
 use kestrel_shred::{ClusterId, PublicKey, Slot};
+use rustix::fs::{Access, access};
 
 use super::entry::{Author, Entry, IN_A_NODE, REMEDY, parse_term};
 use super::files::{OwnRecord, SharedRecord, if_found, name};
@@ -31,15 +32,13 @@ pub fn note_new_key(key_file: &Path, key: PublicKey) -> Result<()> {
 pub fn note_use_in_node(key_file: &Path, key: PublicKey, cluster: ClusterId) -> Result<()> {
     let dir = slots_dir(key_file).join(key.to_string());
     let path = dir.join(cluster.to_string());
-    // A directory that is closed to the node may be open to a signer.
-    let is_closed = dir.metadata().is_err_and(|it| it.kind() == ErrorKind::PermissionDenied);
-    if !(is_closed || dir.is_dir() || default_record(key_file).exists()) {
+    if !may_have_signer(key_file, &dir) {
         return Ok(());
     }
     let note = UnusedNote::within(&dir);
     let withdrawn = note.withdraw(cluster).or_else(|_| fs::remove_file(note.path()));
     // Whoever wrote this for a node that cannot has been told to remove the note.
-    if fs::read(&path).is_ok_and(|line| line == IN_A_NODE.as_bytes()) {
+    if says_in_a_node(&path) {
         return Ok(());
     }
     let write = || {
@@ -49,13 +48,41 @@ pub fn note_use_in_node(key_file: &Path, key: PublicKey, cluster: ClusterId) -> 
         file.write_all(IN_A_NODE.as_bytes()).and_then(|()| file.sync_all())?;
         sync_name(&path)
     };
-    write().with_context(|| {
-        let (word, [dir, note, path]) = (IN_A_NODE.trim_end(), [&dir, note.path(), &path].map(name));
-        format!(
-            "the node cannot note that it signs with this key, which `kestrel sign` must know: \
-             run `mkdir -p {dir} && rm -f {note} && echo {word} >{path}`, and let the node read that file"
-        )
-    })
+    write().with_context(|| cannot_note(&dir, &path))
+}
+
+/// Fails as [`note_use_in_node`] would for want of access. It changes nothing.
+pub fn check_use_in_node(key_file: &Path, key: PublicKey, cluster: ClusterId) -> Result<()> {
+    let dir = slots_dir(key_file).join(key.to_string());
+    let path = dir.join(cluster.to_string());
+    if !may_have_signer(key_file, &dir) || says_in_a_node(&path) {
+        return Ok(());
+    }
+    let tried = || {
+        if_found(File::options().write(true).open(&path))?;
+        let nearest = dir.ancestors().find(|it| it.exists()).unwrap_or(".".as_ref());
+        io::Result::Ok(access(nearest, Access::WRITE_OK)?)
+    };
+    tried().with_context(|| cannot_note(&dir, &path))
+}
+
+fn may_have_signer(key_file: &Path, dir: &Path) -> bool {
+    // A directory that is closed to the node may be open to a signer.
+    let is_closed = dir.metadata().is_err_and(|it| it.kind() == ErrorKind::PermissionDenied);
+    is_closed || dir.is_dir() || default_record(key_file).exists()
+}
+
+fn says_in_a_node(record: &Path) -> bool {
+    fs::read(record).is_ok_and(|line| line == IN_A_NODE.as_bytes())
+}
+
+fn cannot_note(dir: &Path, path: &Path) -> String {
+    let (word, [dir, note, path]) =
+        (IN_A_NODE.trim_end(), [dir, UnusedNote::within(dir).path(), path].map(name));
+    format!(
+        "the node cannot note that it signs with this key, which `kestrel sign` must know: \
+         run `mkdir -p {dir} && rm -f {note} && echo {word} >{path}`, and let the node read that file"
+    )
 }
 
 /// Brings over the records of an earlier release. They may be a copy, and its nodes may have left
