@@ -251,25 +251,26 @@ mod tests {
 
     #[test]
     fn a_backup_that_comes_back_is_in_doubt_however_it_was_made() {
-        for (back_up, restore) in [
-            ("cp -a terms backup", "cp -a backup/. terms"),
-            ("cp -a terms backup", "rm -r terms && mv backup terms"),
-            ("cp -a terms backup", "cp backup/own.bookings terms"),
-            ("cp -al terms backup", "rm -r terms && mv backup terms"),
-        ] {
+        type Transfer = fn(PathBuf, PathBuf) -> io::Result<()>;
+        let (copy, link, rename): (Transfer, Transfer, Transfer) =
+            (|from, to| fs::copy(from, to).map(drop), fs::hard_link, fs::rename);
+        let both = ["own.bookings", "own.bookings.head"];
+        let ways = [
+            (copy, copy, &both[..]),
+            (copy, rename, &both),
+            (copy, copy, &both[..1]),
+            (link, rename, &both),
+        ];
+        for (way, (back_up, restore, names)) in ways.into_iter().enumerate() {
             let dir = tempfile::tempdir().unwrap();
-            let shell = |line| {
-                let status =
-                    std::process::Command::new("sh").args(["-c", line]).current_dir(&dir).status();
-                assert!(status.unwrap().success());
-            };
+            let (live, backup) = (dir.path().join("terms"), dir.path());
             let (mut writer, mut lines) = written(dir.path());
-            shell(back_up);
+            names.iter().for_each(|it| back_up(live.join(it), backup.join(it)).unwrap());
             lines.push(booked(7));
             writer.run(KeeperTask::Replace(lines)).unwrap();
             drop(writer);
-            shell(restore);
-            assert!(matches!(read(dir.path()).last(), Some(KeptLine::Found(_))), "{back_up}");
+            names.iter().for_each(|it| restore(backup.join(it), live.join(it)).unwrap());
+            assert!(matches!(read(dir.path()).last(), Some(KeptLine::Found(_))), "way {way}");
         }
     }
 
