@@ -94,6 +94,8 @@ pub struct Neighbour {
     pub address: SocketAddr,
     /// The address of this machine from which packets must leave to pass its firewall, if that matters.
     pub asked_at: Option<IpAddr>,
+    /// Whether it is an upstream, and not a follower.
+    pub is_upstream: bool,
     /// Whether it is the upstream that feeds this node.
     pub is_feeder: bool,
 }
@@ -228,13 +230,20 @@ impl Follow {
         upstreams.sort_by_key(|it| it.contact.is_up != Some(true));
         let upstreams = upstreams.into_iter().filter_map(|it| {
             let (key, address) = it.key.zip(it.address)?;
-            Some(Neighbour { key, address, asked_at: None, is_feeder: it.has_feed })
+            Some(Neighbour {
+                key,
+                address,
+                asked_at: None,
+                is_upstream: true,
+                is_feeder: it.has_feed,
+            })
         });
         let followers = self.leases.echoing_first(now).filter_map(|peer| guests.get(peer));
         let followers = followers.map(|it| Neighbour {
             key: it.key,
             address: it.address,
             asked_at: it.asked_at,
+            is_upstream: false,
             is_feeder: false,
         });
         upstreams.chain(followers).collect()

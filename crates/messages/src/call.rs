@@ -17,7 +17,7 @@ use crate::hub::Hub;
 use crate::limits::{LONG_PATIENCE, SHORT_BYTES};
 use crate::peers::{self, Peer, Route};
 use crate::wire::{Broken, Kind, REFUSED, Signal, Stream};
-use crate::{dial, tls};
+use crate::{dial, successors, tls};
 
 /// How many connections a call may try, since a peer may have restarted, moved or changed its key.
 const ATTEMPTS: usize = 3;
@@ -46,8 +46,9 @@ impl Call {
         let wrong_key = TransportErrorCode::crypto(tls::WRONG_KEY.into());
         // A validator and its spare may both be upstreams under one key, and only one of them shows it.
         let mut wrong = Vec::new();
+        successors::look_for(hub, to);
         for _ in 0..ATTEMPTS {
-            let next = |it: &_| peers::routes(it, to).find(|it| !wrong.contains(it));
+            let next = |it: &_| hub.successors.routes(it, to).find(|it| !wrong.contains(it));
             let route = match wrong.is_empty() {
                 true => peers::find(&hub.rosters, next).await.ok_or(Error::UnknownPeer(to))?,
                 false => next(&hub.rosters.borrow()).ok_or(Error::WrongKey(to))?,
@@ -55,7 +56,12 @@ impl Call {
             match self.attempt(hub, route, caller).await {
                 Ok(answer) => return Ok(answer),
                 Err(Failure::Final(error)) => return Err(error),
-                Err(Failure::Unsent(ConnectionError::TimedOut)) => break,
+                // A better route may have turned up meanwhile.
+                Err(Failure::Unsent(ConnectionError::TimedOut))
+                    if next(&hub.rosters.borrow()).is_none_or(|it| it == route) =>
+                {
+                    break;
+                }
                 Err(Failure::Unsent(ConnectionError::TransportError(it)))
                     if it.code == wrong_key =>
                 {

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use quinn::congestion::{Controller, ControllerFactory};
 use quinn_proto::RttEstimator;
 
-use crate::limits::DATAGRAM_BYTES;
+use crate::limits::{DATAGRAM_BYTES, KEEP_ALIVE};
 
 /// The queue that a connection aims for.
 const TARGET: Duration = Duration::from_micros(2500);
@@ -71,6 +71,9 @@ pub struct Yielding {
     acked: f64,
     lost: f64,
     usual_loss: f64,
+    /// When the last datagram left, and a bound on the bytes that are in flight.
+    sent_at: Option<Instant>,
+    in_flight: u64,
 }
 
 impl Yielding {
@@ -86,6 +89,8 @@ impl Yielding {
             acked: 0.0,
             lost: 0.0,
             usual_loss: BORNE_LOSS,
+            sent_at: None,
+            in_flight: 0,
         }
     }
 
@@ -153,11 +158,16 @@ impl Yielding {
 }
 
 impl Controller for Yielding {
+    fn on_sent(&mut self, now: Instant, bytes: u64, _: u64) {
+        (self.sent_at, self.in_flight) = (Some(now), self.in_flight + bytes);
+    }
+
     fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, _: bool, _: &RttEstimator) {
         self.note_ack(now, sent, bytes);
     }
 
     fn on_end_acks(&mut self, now: Instant, in_flight: u64, _: bool, _: Option<u64>) {
+        self.in_flight = in_flight;
         let used = in_flight as f64 + std::mem::take(&mut self.landed);
         let step = self.running();
         step.used = step.used.max(used);
@@ -184,7 +194,11 @@ impl Controller for Yielding {
     fn on_mtu_update(&mut self, _: u16) {}
 
     fn window(&self) -> u64 {
-        self.steps.back().map_or(FIRST_WINDOW, |it| it.window) as u64
+        let window = self.steps.back().map_or(FIRST_WINDOW, |it| it.window) as u64;
+        // Behind a full window, quinn holds back even keep-alives and acknowledgements, and its probes get ever rarer.
+        // Both ends would then stay silent long after a cut has ended. So one datagram may always leave now and then.
+        let is_silent = self.sent_at.is_some_and(|it| it.elapsed() >= KEEP_ALIVE / 2);
+        if is_silent { window.max(self.in_flight + 2 * PACKET as u64) } else { window }
     }
 
     fn clone_box(&self) -> Box<dyn Controller> {
@@ -281,6 +295,16 @@ mod tests {
             let (used, queue, _) = run(path);
             assert!(used > 0.95 && queue <= 2 * TARGET, "{used} with {queue:?}");
         }
+    }
+
+    #[test]
+    fn a_full_window_lets_a_keep_alive_pass_and_is_then_full_again() {
+        let (now, in_flight) = (Instant::now(), 2 * FIRST_WINDOW as u64);
+        let mut it = Yielding::new(now);
+        it.on_sent(now - KEEP_ALIVE, in_flight, 0);
+        assert!(it.window() > in_flight + PACKET as u64);
+        it.on_sent(now + Duration::from_secs(3600), PACKET as u64, 1);
+        assert_eq!(it.window(), FIRST_WINDOW as u64);
     }
 
     #[test]

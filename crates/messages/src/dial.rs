@@ -5,10 +5,11 @@
 //! can be closed without cutting off a call.
 
 use std::collections::HashMap;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use kestrel_node::Topic;
+use kestrel_node::{PublicKey, Topic};
 use parking_lot::Mutex;
 use quinn::{ClientConfig, Connection, ConnectionError};
 use tokio::sync::watch;
@@ -17,7 +18,7 @@ use tokio::time::sleep_until;
 use crate::hub::Hub;
 use crate::limits::{FIRST_CALLS, FURTHER_CALLS};
 use crate::link::Link;
-use crate::peers::{self, Route};
+use crate::peers::{self, Claim, Route};
 use crate::room::Turns;
 use crate::tls;
 use crate::wire::ENDED;
@@ -77,13 +78,15 @@ fn subscribe(hub: &Arc<Hub>, route: Route) -> (InUse, bool) {
 /// Runs for as long as the entry of `route` exists.
 async fn keep(hub: Arc<Hub>, route: Route, outcome: watch::Sender<Outcome>) {
     let is_outdated =
-        |it: &_| peers::routes(it, route.claim.to).all(|it| it != route).then_some(());
+        |it: &_| hub.successors.routes(it, route.claim.to).all(|it| it != route).then_some(());
     let outdated = peers::until(hub.rosters.clone(), is_outdated);
     let live = async {
-        let made = connect(&hub, route).await.map(|connection| Outgoing {
-            link: Link::new(connection),
-            turns: Turns::new(FIRST_CALLS, FURTHER_CALLS[route.class as usize]).into(),
-        });
+        let made = connect(&hub, route.address, route.claim, Some(route.transport_key)).await.map(
+            |connection| Outgoing {
+                link: Link::new(connection),
+                turns: Turns::new(FIRST_CALLS, FURTHER_CALLS[route.class as usize]).into(),
+            },
+        );
         outcome.send_replace(Some(made.clone()));
         let Ok(Outgoing { link, .. }) = made else { return };
         tokio::select! {
@@ -104,13 +107,18 @@ async fn keep(hub: Arc<Hub>, route: Route, outcome: watch::Sender<Outcome>) {
     }
 }
 
-async fn connect(hub: &Hub, route: Route) -> Result<Connection, ConnectionError> {
+pub async fn connect(
+    hub: &Hub,
+    address: SocketAddr,
+    claim: Claim,
+    expected: Option<PublicKey>,
+) -> Result<Connection, ConnectionError> {
     let roster = hub.rosters.borrow().clone();
-    let mut config = ClientConfig::new(tls::client(&roster, route.transport_key));
+    let mut config = ClientConfig::new(tls::client(&roster, expected));
     config.transport_config(hub.dialling.clone());
     drop(roster);
     // This fails if the node is stopping, or if the address is one to which nobody can send.
-    let connecting = hub.endpoint.connect_with(config, route.address, &route.claim.to_name());
+    let connecting = hub.endpoint.connect_with(config, address, &claim.to_name());
     connecting.or(Err(ConnectionError::TimedOut))?.await
 }
 

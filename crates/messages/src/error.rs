@@ -37,6 +37,10 @@ pub enum Error {
     NoLeader,
     #[error("{MAX_TOPICS} topics are being read, which is as many as a node allows")]
     TooManyTopics,
+    #[error(
+        "an upstream passes on the votes of as many topics as it allows; read fewer, or follow a validator"
+    )]
+    UpstreamFull,
     #[error("another listener has taken this topic over")]
     Replaced,
     #[error("the node has stopped")]
@@ -63,6 +67,7 @@ impl Error {
             Self::LeaderSlots(_) => "leader_slots",
             Self::NoLeader => "no_leader",
             Self::TooManyTopics => "too_many_topics",
+            Self::UpstreamFull => "upstream_full",
             Self::Replaced => "replaced",
             Self::Stopped => "stopped",
         }

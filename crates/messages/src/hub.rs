@@ -20,21 +20,20 @@ use tokio::sync::{Notify, watch};
 use crate::accept::{Accepted, accept};
 use crate::dial::Dialled;
 use crate::inbox::Inboxes;
-use crate::limits::{CONNECTION_WINDOW, DATAGRAM_BYTES, QUEUED_DATAGRAMS, SILENCE, STREAM_WINDOW};
+use crate::limits::{
+    CONNECTION_WINDOW, DATAGRAM_BYTES, KEEP_ALIVE, QUEUED_DATAGRAMS, SILENCE, STREAM_WINDOW,
+};
 use crate::order::UnderWay;
 use crate::room::Room;
 use crate::socket::Socket;
 use crate::stats::Counters;
+use crate::successors::Successors;
 use crate::tls;
 use crate::votes::VoteFeeds;
 use crate::wire::ENDED;
 
 /// The guess before a round trip is measured. A handshake then gets seven tries before its peer is taken for dead.
 const FIRST_ROUND_TRIP: Duration = Duration::from_millis(50);
-
-/// Each end speaks after this long. That shows a slow peer to be alive, and soon finds out one that has restarted. An end
-/// whose window is full sends only ever rarer probes, so after a cut it is the other that keeps the connection.
-const KEEP_ALIVE: Duration = Duration::from_secs(1);
 
 /// How long a stopping node gets to tell its peers.
 const FAREWELL: Duration = Duration::from_millis(10);
@@ -52,6 +51,7 @@ pub struct Hub {
     pub dialling: Arc<TransportConfig>,
     pub dialled: Dialled,
     pub accepted: Accepted,
+    pub successors: Successors,
     pub under_way: UnderWay,
     pub room_for_answers: Room,
     pub inboxes: Inboxes,
@@ -123,6 +123,7 @@ impl Hub {
             dialling: dialling.into(),
             dialled: Dialled::default(),
             accepted: Accepted::default(),
+            successors: Successors::default(),
             under_way: UnderWay::default(),
             room_for_answers: Room::default(),
             inboxes: Inboxes::new(),

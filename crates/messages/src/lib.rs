@@ -30,7 +30,7 @@
 //! | module | what it decides |
 //! | --- | --- |
 //! | `limits` | every bound |
-//! | `peers`, `tls` | where a key is, and whose a connection is |
+//! | `peers`, `successors`, `tls` | where a key is, and whose a connection is |
 //! | `socket`, `budget`, `congestion` | which datagrams are read first, and when one may leave |
 //! | `dial`, `accept` | when connections begin and end |
 //! | `wire`, `link`, `room` | how one message crosses a stream, once there is memory and credit for it |
@@ -54,6 +54,7 @@ mod room;
 mod serve;
 mod socket;
 mod stats;
+mod successors;
 mod tls;
 mod votes;
 mod wire;

@@ -32,6 +32,9 @@ pub const MAX_TOPICS: usize = 64;
 /// The connections that one peer may have dialled. The second is for a peer that has restarted or moved.
 pub const CONNECTIONS_PER_PEER: usize = 2;
 
+/// Each end speaks after this long. That shows a slow peer to be alive, and soon finds a restart or the end of a cut.
+pub const KEEP_ALIVE: Duration = Duration::from_secs(1);
+
 /// A peer that has been silent for this long is taken for dead.
 pub const SILENCE: Duration = Duration::from_secs(10);
 

@@ -75,6 +75,12 @@ pub fn is_member(roster: &Roster) -> bool {
         .is_some_and(|it| is_running(roster, it) && *roster.cluster.transport_key(it) == own)
 }
 
+/// The transport key of the validator `to`, if this node is no validator, and so can reach it only as a neighbour.
+pub fn distant_validator(roster: &Roster, to: PublicKey) -> Option<PublicKey> {
+    let index = heard(roster, &to).filter(|_| heard(roster, &roster.keys.key).is_none())?;
+    Some(*roster.cluster.transport_key(index))
+}
+
 /// The ways to the peer with the key `to`, the best first.
 pub fn routes(roster: &Roster, to: PublicKey) -> impl Iterator<Item = Route> {
     let (cluster, claim) = (&roster.cluster, Claim { from: roster.keys.key, to });

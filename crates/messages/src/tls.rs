@@ -42,14 +42,14 @@ fn protocols(cluster: ClusterId) -> Vec<Vec<u8>> {
     vec![[b"kestrel-messages/1/", &cluster.0[..]].concat()]
 }
 
-/// For one connection to the holder of `expected`.
-pub fn client(roster: &Roster, expected: PublicKey) -> Arc<QuicClientConfig> {
+/// For one connection to the holder of `expected`, or with `None` of any key.
+pub fn client(roster: &Roster, expected: Option<PublicKey>) -> Arc<QuicClientConfig> {
     let own = AlwaysResolvesClientRawPublicKeys::new(shown(&roster.keys.transport_key));
     let mut config = rustls::ClientConfig::builder_with_provider(provider())
         .with_protocol_versions(&[&rustls::version::TLS13])
         .expect(SUPPORTED)
         .dangerous()
-        .with_custom_certificate_verifier(Arc::new(Verifier(Some(expected))))
+        .with_custom_certificate_verifier(Arc::new(Verifier(expected)))
         .with_client_cert_resolver(Arc::new(own));
     (config.alpn_protocols, config.resumption) =
         (protocols(roster.cluster.id()), Resumption::disabled());
@@ -71,8 +71,11 @@ pub fn server(rosters: watch::Receiver<Roster>) -> Arc<QuicServerConfig> {
 /// What the caller of an accepted connection has claimed, and the key that it has proved.
 pub fn caller(connection: &quinn::Connection) -> Option<(Claim, PublicKey)> {
     let name = connection.handshake_data()?.downcast::<HandshakeData>().ok()?.server_name?;
-    let keys = connection.peer_identity()?.downcast::<Vec<CertificateDer>>().ok()?;
-    Some((Claim::from_name(&name)?, key_in(keys.first()?)?))
+    Some((Claim::from_name(&name)?, proved_key(connection)?))
+}
+
+pub fn proved_key(connection: &quinn::Connection) -> Option<PublicKey> {
+    key_in(connection.peer_identity()?.downcast::<Vec<CertificateDer>>().ok()?.first()?)
 }
 
 fn key_in(der: &[u8]) -> Option<PublicKey> {

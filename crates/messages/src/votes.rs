@@ -54,9 +54,17 @@ pub struct PassedVotes {
 }
 
 impl PassedVotes {
-    /// The next vote. If the call is cancelled, no vote is lost. It fails only once the node has stopped.
+    /// The next vote. If the call is cancelled, no vote is lost.
+    ///
+    /// # Errors
+    /// [`Error::UpstreamFull`] or [`Error::Stopped`].
     pub async fn next(&mut self) -> Result<PassedVote, Error> {
-        self.queue.recv().await.map(|(vote, _)| vote).ok_or(Error::Stopped)
+        self.queue.recv().await.map(|(vote, _)| vote).ok_or_else(|| self.end())
+    }
+
+    /// Why the feed has ended.
+    fn end(&self) -> Error {
+        if self.hub.votes.feeds.lock().is_some() { Error::UpstreamFull } else { Error::Stopped }
     }
 }
 
@@ -97,7 +105,7 @@ struct Feed {
 pub struct VoteFeeds {
     /// It is `None` once the node has stopped.
     feeds: Mutex<Option<HashMap<Topic, Feed>>>,
-    /// Whether there is any feed. The packet thread takes no lock, and leaves its votes in `arrivals`.
+    /// Whether there is any feed. The packet thread leaves its votes in `arrivals`, and takes a lock only if that is full.
     is_wanted: AtomicBool,
     arrivals: mpsc::Sender<ReceivedVote>,
     arrived: tokio::sync::Mutex<mpsc::Receiver<ReceivedVote>>,
@@ -113,9 +121,18 @@ impl VoteFeeds {
     }
 
     pub fn offer(&self, vote: &ReceivedVote) {
-        if vote.is_to_all && self.is_wanted.load(Relaxed) {
-            let _ = self.arrivals.try_send(vote.clone());
+        if vote.is_to_all
+            && self.is_wanted.load(Relaxed)
+            && self.arrivals.try_send(vote.clone()).is_err()
+        {
+            self.each_reader(vote.topic, |it| it.missed = it.missed.saturating_add(1));
         }
+    }
+
+    fn each_reader(&self, topic: Topic, visit: impl FnMut(&mut Reader)) {
+        let mut feeds = self.feeds.lock();
+        let feed = feeds.as_mut().and_then(|it| it.get_mut(&topic));
+        feed.into_iter().flat_map(|it| &mut it.readers).for_each(visit);
     }
 
     /// Hands out the votes that are offered, for ever.
@@ -127,14 +144,12 @@ impl VoteFeeds {
     }
 
     fn hand_out(&self, topic: Topic, (vote, hops): Passed) {
-        let mut feeds = self.feeds.lock();
-        let feed = feeds.as_mut().and_then(|it| it.get_mut(&topic));
-        for reader in feed.into_iter().flat_map(|it| &mut it.readers) {
+        self.each_reader(topic, |reader| {
             let missed = reader.missed.saturating_add(vote.missed);
             let is_queued =
                 reader.queue.try_send((PassedVote { missed, ..vote.clone() }, hops)).is_ok();
             reader.missed = if is_queued { 0 } else { missed.saturating_add(1) };
-        }
+        });
     }
 
     pub fn stop(&self) {
@@ -168,7 +183,10 @@ pub async fn pass_on(hub: &Arc<Hub>, stream: &mut Stream, topic: Topic) -> Resul
     let (_, follower) = tls::caller(&stream.link.connection).ok_or(Broken)?;
     let is_neighbour = peers::is_neighbour(&hub.rosters.borrow(), follower);
     let _place = hub.votes.topics.try_take_one(follower).filter(|_| is_neighbour).ok_or(Broken)?;
-    let votes = read(hub, topic, Audience::Follower)?;
+    let votes = match read(hub, topic, Audience::Follower) {
+        Err(Error::TooManyTopics) => return Err(stream.turn_away()),
+        votes => votes?,
+    };
     let has_left = |it: &_| (!peers::is_neighbour(it, follower)).then_some(());
     tokio::select! {
         _ = peers::until(hub.rosters.clone(), has_left) => Err(Broken),
@@ -179,7 +197,13 @@ pub async fn pass_on(hub: &Arc<Hub>, stream: &mut Stream, topic: Topic) -> Resul
 async fn write_votes(stream: &mut Stream, mut votes: PassedVotes) -> Result<(), Broken> {
     loop {
         let next = stream.unless_given_up(votes.queue.recv()).await?;
-        let (PassedVote { from, bytes, missed, .. }, hops) = next.ok_or(Broken)?;
+        let Some((PassedVote { from, bytes, missed, .. }, hops)) = next else {
+            return Err(if votes.end() == Error::UpstreamFull {
+                stream.turn_away()
+            } else {
+                Broken
+            });
+        };
         let len = (bytes.len() as u32).to_le_bytes();
         let record = [&from.0[..], &[hops], &missed.to_le_bytes(), &len, &bytes].concat();
         stream.send.write_all(&record).await?;
@@ -204,12 +228,16 @@ async fn ask_feeders(hub: Arc<Hub>, topic: Topic) {
         };
         tokio::select! {
             _ = peers::until(hub.rosters.clone(), is_replaced) => continue,
-            _ = ask(&hub, upstream, topic) => {}
+            asked = ask(&hub, upstream, topic) => if asked.is_ok() {
+                hub.votes.feeds.lock().as_mut().and_then(|it| it.remove(&topic));
+                return;
+            }
         }
         tokio::time::sleep(PAUSE).await;
     }
 }
 
+/// Ends well only if the upstream has no place for the topic.
 async fn ask(hub: &Arc<Hub>, upstream: PublicKey, topic: Topic) -> Result<(), Broken> {
     let route = peers::find(&hub.rosters, |it| peers::routes(it, upstream).next()).await;
     let (dial::Outgoing { link, .. }, _in_use) =
@@ -217,6 +245,16 @@ async fn ask(hub: &Arc<Hub>, upstream: PublicKey, topic: Topic) -> Result<(), Br
     let ends = link.connection.open_bi().await?;
     let mut stream = Stream::new(link, ends);
     stream.write_head(Head { kind: Kind::Votes, topic, len: 0 }).await?;
+    let ended = read_votes(hub, &mut stream, upstream, topic).await;
+    if stream.is_turned_away() { Ok(()) } else { ended }
+}
+
+async fn read_votes(
+    hub: &Hub,
+    stream: &mut Stream,
+    upstream: PublicKey,
+    topic: Topic,
+) -> Result<(), Broken> {
     loop {
         let (from, [hops]) = (PublicKey(stream.read_array().await?), stream.read_array().await?);
         let missed = u64::from_le_bytes(stream.read_array().await?);
@@ -228,5 +266,24 @@ async fn ask(hub: &Arc<Hub>, upstream: PublicKey, topic: Topic) -> Result<(), Br
             let (via, bytes, hops) = (Some(upstream), bytes.into(), hops + 1);
             hub.votes.hand_out(topic, (PassedVote { from, via, bytes, missed }, hops));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn votes_that_find_the_messengers_thread_behind_are_counted_as_missed() {
+        let (feeds, topic, (queue, mut votes)) = (VoteFeeds::new(), Topic(1), mpsc::channel(1));
+        let readers = vec![Reader { audience: Audience::Client, queue, missed: 0 }];
+        let feed = Feed { readers, asking: tokio::spawn(async {}).abort_handle() };
+        feeds.feeds.lock().as_mut().unwrap().insert(topic, feed);
+        feeds.is_wanted.store(true, Relaxed);
+        let vote =
+            ReceivedVote { from: PublicKey([1; 32]), topic, is_to_all: true, bytes: Bytes::new() };
+        (0..QUEUED_VOTES + 5).for_each(|_| feeds.offer(&vote));
+        let first = tokio::select! { () = feeds.spread() => None, first = votes.recv() => first };
+        assert_eq!(first.unwrap().0.missed, 5);
     }
 }

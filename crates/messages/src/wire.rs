@@ -31,6 +31,9 @@ pub const ENDED: VarInt = VarInt::from_u32(0);
 pub const REFUSED: VarInt = VarInt::from_u32(1);
 pub const BROKE_RULES: VarInt = VarInt::from_u32(2);
 
+/// The code with which a request for votes is stopped that an upstream has no place for.
+const NO_PLACE: VarInt = VarInt::from_u32(3);
+
 /// A body is read in parts of this size, each of which waits for the link in its turn.
 const PART_BYTES: usize = SHORT_BYTES / 2;
 
@@ -280,6 +283,16 @@ impl Stream {
     /// Whether the other end has stopped reading, or the connection has ended.
     pub fn is_given_up(&self) -> bool {
         self.send.stopped().now_or_never().is_some()
+    }
+
+    /// Tells the caller that there is no place for its request.
+    pub fn turn_away(&mut self) -> Broken {
+        let _ = self.recv.stop(NO_PLACE);
+        Broken
+    }
+
+    pub fn is_turned_away(&self) -> bool {
+        self.send.stopped().now_or_never() == Some(Ok(Some(NO_PLACE)))
     }
 
     /// Lets go of whatever has yet to be sent or acknowledged. A stream that is merely dropped goes on sending that.

@@ -26,7 +26,7 @@ fn refusal(error: Error) -> Status {
         Error::Refused(_) => Code::PermissionDenied,
         Error::NobodyListening(..) => Code::NotFound,
         Error::Unanswered(_) | Error::Replaced => Code::Aborted,
-        Error::TooManyTopics => Code::ResourceExhausted,
+        Error::TooManyTopics | Error::UpstreamFull => Code::ResourceExhausted,
         // The peer or this node has gone.
         _ => Code::Unavailable,
     };

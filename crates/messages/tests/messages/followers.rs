@@ -161,3 +161,40 @@ fn the_topics_of_a_followers_own_client_leave_some_for_its_followers() {
         Ok(())
     });
 }
+
+#[test]
+fn a_reader_whose_upstream_has_no_place_for_its_topic_gets_an_error() {
+    let rig = Rig::new(1);
+    let upstream = start_upstream(&rig, 0);
+    run(async {
+        let middle = follow(&rig, free_address(), upstream.node.address()).await;
+        let last = follow(&rig, free_address(), middle.node.address()).await;
+        let _own = Vec::from_iter((100..164).map(|it| middle.votes_from_upstreams(Topic(it))));
+        assert_eq!(last.votes_from_upstreams(TOPIC)?.next().await, Err(Error::UpstreamFull));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_follower_calls_a_validator_at_the_spare_that_has_taken_over() {
+    let mut rig = Rig::new(2);
+    rig.file.validators[0].books_slots = true;
+    let (peer, validator) = (start_upstream(&rig, 1), rig.keys[0].public());
+    let mut config = rig.with_ledger(&rig.keys[0]);
+    (config.spare_key, config.feed) = (Some(generate_key()), OPEN);
+    config.upstreams = vec![peer.node.address().to_string().parse().unwrap()];
+    config.bind = Some(rig.file.validators[0].address);
+    let spare = Host::start(config);
+    run(async {
+        let follower = follow(&rig, free_address(), spare.node.address()).await;
+        let (mut listener, node) = (spare.listen(TOPIC)?, spare.node.ledger().unwrap());
+        assert_eq!(follower.send(validator, TOPIC, "").await, Err(Error::UnknownPeer(validator)));
+        assert_eq!(spare.stats().strangers_refused, 0);
+        node.set_last_root(None).await.unwrap();
+        node.ready().await.unwrap();
+        node.take_over(&node.bid().await.unwrap()).await.unwrap();
+        until(async || follower.send(validator, TOPIC, "transaction").await.is_ok()).await;
+        assert_eq!(heard(&mut listener).await?, (follower.key(), false, "transaction".into()));
+        Ok(())
+    });
+}

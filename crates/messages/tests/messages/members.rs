@@ -181,3 +181,24 @@ fn a_follower_is_reached_where_it_is_while_a_coming_epoch_lists_it_elsewhere() {
         upstream.send(follower.key(), TOPIC, "reply").await
     });
 }
+
+#[test]
+fn validators_that_have_left_take_no_part_of_a_readers_queue_of_votes() {
+    let mut rig = Rig::new(1);
+    let leaver = |port| Validator::new(generate_key().public(), 0, ([127, 0, 0, 2], port).into());
+    rig.file.validators.extend((1..1000).map(leaver));
+    rig.file.schedule = ScheduleKind::Clock;
+    rig.file.genesis_unix_ms -= 3_600_000;
+    let [a] = rig.start_all();
+    run(async {
+        add_epoch(&a, &rig.file.validators[..1]).await;
+        let mut votes = a.node.votes(TOPIC).await.unwrap();
+        for number in 0..100 {
+            until(async || a.node.send_vote(a.key(), TOPIC, vec![number]).await.is_ok()).await;
+        }
+        until(async || a.node.stats().await.unwrap().votes.topics[&Some(TOPIC)].received == 100)
+            .await;
+        assert_eq!(votes.next().await.unwrap().bytes, vec![0]);
+        Ok(())
+    });
+}

@@ -137,7 +137,8 @@ async fn overtake_long_messages(from: &Host, short_from: &Host, to: &Host) -> Re
     let (_listener, bytes) = (to.listen(TOPIC)?, random(20_000));
     to.echo(OTHER);
     short_from.send(to.key(), OTHER, "").await?;
-    let _long = flood(from, to.key(), 2, 4 << 20);
+    // One of them ends well before the others.
+    let _long = [flood(from, to.key(), 2, 4 << 20), flood(from, to.key(), 1, 3 << 20)];
     tokio::time::sleep(Duration::from_millis(500)).await;
     for _ in 0..30 {
         short_from.send(to.key(), OTHER, bytes.clone()).await?;

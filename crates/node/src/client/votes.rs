@@ -6,9 +6,10 @@
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::mem::take;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
 
 use bytes::Bytes;
-use kestrel_protocol::{ReceivedVote, Topic};
+use kestrel_protocol::{Cluster, ReceivedVote, Time, Topic};
 use kestrel_shred::PublicKey;
 use tokio::sync::mpsc;
 
@@ -18,6 +19,9 @@ use crate::error::Error;
 const PLACES: usize = 16_384;
 /// A longer vote takes several places.
 const PLACE_BYTES: usize = 1392;
+
+/// The senders are counted again after this long, since a removed validator is no longer heard after a time.
+const RECOUNT_AFTER: Duration = Duration::from_secs(1);
 
 /// The most readers that may be open.
 const MAX_READERS: usize = 64;
@@ -137,6 +141,8 @@ struct Reader {
 #[derive(Default)]
 pub(crate) struct VoteReaders {
     readers: Vec<Reader>,
+    /// How many validators are heard, with the revision of the cluster and the time at which they were counted.
+    senders: Option<(usize, u64, Time)>,
     /// How many votes were dropped because a reader was slow, or because their topic had none.
     pub(crate) unread: u64,
     pub(crate) stats: VoteStats,
@@ -152,6 +158,15 @@ impl VoteReaders {
         self.readers.push(Reader { topic, senders, unread: unread.clone() });
         self.stats.row(topic, true);
         Ok(Votes { senders: receiver, unread })
+    }
+
+    /// How many validators can send votes.
+    pub(crate) fn senders(&mut self, cluster: &Cluster, now: Time) -> usize {
+        self.senders.take_if(|&mut (_, revision, at)| {
+            revision != cluster.revision() || now >= at + RECOUNT_AFTER
+        });
+        let count = || cluster.known().filter(|&it| cluster.hears(it, now)).count().max(1);
+        self.senders.get_or_insert_with(|| (count(), cluster.revision(), now)).0
     }
 
     /// Queues `vote` for each reader of its topic. It is from one of `members` possible senders.
