@@ -33,3 +33,6 @@ The four pairs ran alternately, three times each. Each run then made 80 calls of
 | new, new | 3.9, 3.7, 3.4 | 94, 99, 90 | kept |
 | old, new | 3.1, 3.7, 3.7 | 98, 94, 94 | broken |
 | new, old | 3.6, 3.7, 3.3 | 94, 95, 100 | kept |
+
+A second round, with the keep-alive of [3106](bugs/3106-a-cut-of-7-s-failed-a-message.md), gave 92, 92 and 94 MB/s between old nodes, and 86, 92 and 91 between new ones.
+Over both rounds the new ones are 3% slower, which is within the spread of the runs. It has not been measured on a quiet machine.
