@@ -23,7 +23,9 @@ These are the medians in ms of three runs over gRPC, with four transports on loo
 
 - Over a real network, add the block's way to a near peer and a round trip, and up to half as much again for the pause between two requests. That was not measured.
 - `publish` now fails while all peers are down, or if none opens the slot within 3 s. A client that lets peers open a slot only after `publish` has returned must use `broadcast`.
-- Each request is charged to the peer's budget for repair as about 33 kB. A transport of `c58a1831` passes one that comes before the block on to its client's store.
+- A request is charged to the peer's budget for repair as 4 kB and the headers, and not at all before the block is whole. At first each cost the 33 kB of any request for headers.
+  With 100 blocks a second on links of 50 Mbit/s, 3 calls of 1,000 then failed although all peers had the blocks: `many_small_blocks_on_slow_links_are_all_found_at_a_peer`.
+  Peers of `c58a1831` still charge that much, and pass a request that comes before the block on to their client's store.
 - One peer's word is taken. A hostile one can give it falsely, and the one that has the block can die with the leader.
 
 ## What was not used

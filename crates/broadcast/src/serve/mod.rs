@@ -212,6 +212,14 @@ impl Server {
                 let bytes = usize::from(count) * MAX_DATAGRAM_BYTES;
                 (slot, Wanted::Shreds { set, held, count }, bytes, 0)
             }
+            Request::Headers { slot, set: ANY_SET, oldest }
+                if oldest == slot
+                    && !blocks.is_forgotten(slot)
+                    && env.cluster.signer(slot).and_then(|it| env.cluster.index_of(it))
+                        == Some(peer) =>
+            {
+                return self.answer_leader(env, out, blocks, peer, (nonce, slot));
+            }
             Request::Headers { slot, set, oldest } => {
                 let most = Class::of(out, peer).limit(MAX_EXTRA_READS, MAX_EXTRA_READS / 2);
                 let allowed = most.saturating_sub(self.extra_reads).min(SLOTS_PER_ANSWER - 1);
@@ -254,6 +262,28 @@ impl Server {
         let ticket = (self.admit_read_at(env, out, peer, rates, bytes, extra_reads))
             .inspect_err(|_| out.send_message(env, peer, &Message::Nothing(nonce)))?;
         Ok(Some(Asked { ticket, slot, nonce, wanted, rates }))
+    }
+
+    /// Tells the leader of `slot` which of its blocks is whole here. One without a ledger asks that several times for
+    /// each block, so it pays only for what is read.
+    fn answer_leader(
+        &mut self,
+        env: &Env,
+        out: &mut Outputs,
+        blocks: &Held,
+        peer: ValidatorIndex,
+        (nonce, slot): (Nonce, Slot),
+    ) -> Result<Option<Asked>, DropReason> {
+        let Some(len) = blocks.in_slot(slot).iter().map(|it| it.len as usize).max() else {
+            out.send_message(env, peer, &Message::Nothing(nonce));
+            return Ok(None);
+        };
+        let bytes = HEADER_READ_COST + env.cluster.settings().coding.sets(len) * Header::BYTES;
+        let (rates, wanted) =
+            (Rates::recent(env), Wanted::Stretch { lanes: env.lanes(), oldest: slot });
+        self.has_room_for_query(out, peer).then_some(()).ok_or(DropReason::OverBudget)?;
+        self.charge(env, out, peer, rates, bytes)?;
+        Ok(Some(Asked { ticket: self.issue(out, peer, 0), slot, nonce, wanted, rates }))
     }
 
     /// Answers with shreds of a set that this node has not rebuilt either. When the trees leave

@@ -14,6 +14,7 @@ mod evidence;
 mod formats;
 mod gears;
 mod hoarding;
+mod holders;
 mod hostile;
 mod hostile_budgets;
 mod late_timers;
