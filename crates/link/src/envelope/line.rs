@@ -64,7 +64,7 @@ pub(super) enum Standing {
 }
 
 /// The numbers of one class.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 struct Stream {
     next: u64,
     window: Window,
@@ -104,7 +104,7 @@ pub(super) struct Line {
 impl Line {
     pub(super) fn numbering_from(first_number: u64) -> Self {
         let unused = Stream { next: first_number, ..Stream::default() };
-        Self { first_number, first_class: unused, messages: unused, ..Self::default() }
+        Self { first_number, first_class: unused.clone(), messages: unused, ..Self::default() }
     }
 
     #[inline]

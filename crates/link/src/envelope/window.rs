@@ -10,7 +10,10 @@ pub(super) const LONGEST_GAP: u64 = 1 << 20;
 /// behind gives way to a shorter one.
 const LONGEST_BURST: u64 = 1 << 14;
 
-#[derive(Clone, Copy, Default)]
+/// A path that lets a datagram be overtaken by this many is likely to pass [`NUMBERS`] in a longer burst.
+const DEEP_REORDERING: u64 = NUMBERS / 4;
+
+#[derive(Clone, Default)]
 pub(super) struct Window {
     /// One more than the highest number, or 0 if none has come.
     end: u64,
@@ -19,19 +22,49 @@ pub(super) struct Window {
     /// The ends of a stretch of numbers that were skipped at once, and of which none has come. A whole burst is overtaken like
     /// that if it waits for one thread, at either end, while later datagrams pass another.
     skipped: (u64, u64),
+    /// Only a class that has been deeply reordered has this, since it would cost every other line a cache miss.
+    gaps: Option<Box<Gaps>>,
+}
+
+/// A ring with a bit for each of the latest numbers that is known not to have come.
+#[derive(Clone)]
+struct Gaps([u64; Self::NUMBERS as usize / 64]);
+
+impl Gaps {
+    const NUMBERS: u64 = 4096;
+
+    /// Returns what the bit was.
+    fn replace(&mut self, number: u64, is_gap: bool) -> bool {
+        let (word, bit) = (&mut self.0[(number % Self::NUMBERS / 64) as usize], 1 << (number % 64));
+        let old = std::mem::replace(word, if is_gap { *word | bit } else { *word & !bit });
+        old & bit != 0
+    }
+
+    /// Notes `number` in a window whose numbers end at `end`, and returns whether it has filled a gap.
+    fn note(&mut self, number: u64, end: u64) -> bool {
+        let is_gap = number.saturating_sub(end) <= LONGEST_BURST;
+        for skipped in end.max(number.saturating_sub(Self::NUMBERS))..number {
+            self.replace(skipped, is_gap);
+        }
+        number + Self::NUMBERS >= end && self.replace(number, false) && number < end
+    }
+}
+
+fn place(number: u64) -> (usize, u64) {
+    ((number % NUMBERS / 64) as usize, 1 << (number % 64))
 }
 
 impl Window {
     /// Notes `number`, and returns by how much it has raised the highest; `None` if it is a repeat.
     #[inline]
     pub(super) fn note(&mut self, number: u64) -> Option<u64> {
-        let place = |number: u64| ((number % NUMBERS / 64) as usize, 1 << (number % 64));
+        let fills_gap = self.gaps.as_mut().is_some_and(|it| it.note(number, self.end));
         let (word, bit) = place(number);
         let rise = (number + 1).saturating_sub(self.end);
         if rise != 1 {
             let was_skipped = self.note_out_of_order(number, rise);
             if rise == 0 && self.end - number > NUMBERS {
-                return was_skipped.then_some(0);
+                return (was_skipped || fills_gap).then_some(0);
             }
         }
         if rise == 0 && self.seen[word] & bit != 0 {
@@ -42,9 +75,23 @@ impl Window {
             (self.end..number).map(place).for_each(|(word, bit)| self.seen[word] &= !bit);
         }
         self.seen[word] |= bit;
+        if self.end > number + DEEP_REORDERING && self.gaps.is_none() {
+            self.widen();
+        }
         let begins_count = self.end == 0 || rise > LONGEST_GAP;
         self.end += rise;
         Some(if begins_count { 1 } else { rise })
+    }
+
+    #[cold]
+    fn widen(&mut self) {
+        let (mut gaps, oldest) = (Gaps([0; _]), self.end.saturating_sub(Gaps::NUMBERS));
+        let latest = self.end.saturating_sub(NUMBERS)..self.end;
+        let unseen = latest.filter(|&it| self.seen[place(it).0] & place(it).1 == 0);
+        for number in unseen.chain(self.skipped.0.max(oldest)..self.skipped.1) {
+            gaps.replace(number, true);
+        }
+        self.gaps = Some(Box::new(gaps));
     }
 
     /// Returns whether `number` is of the stretch that was skipped.
@@ -83,6 +130,20 @@ mod tests {
                 None => assert!(number + NUMBERS <= highest || seen.contains(&number)),
             }
         }
+    }
+
+    // Bug 2705.
+    #[test]
+    fn a_path_that_has_reordered_deeply_has_each_number_of_a_shuffled_burst_taken_once() {
+        let (mut rng, mut window) = (fastrand::Rng::with_seed(1), Window::default());
+        for burst in [0..200, 200..4000, 4000..8000, 8000..9000] {
+            let mut twice = Vec::from_iter(burst.clone().chain(burst.clone()));
+            rng.shuffle(&mut twice);
+            twice.retain(|&it| window.note(it).is_some());
+            twice.sort_unstable();
+            assert_eq!(twice, Vec::from_iter(burst));
+        }
+        assert!((0..9000).all(|it| window.note(it).is_none()));
     }
 
     // Bug 2380.

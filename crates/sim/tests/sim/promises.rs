@@ -218,7 +218,6 @@ fn the_bytes_that_are_signed_in_one_of_the_hardest_random_overloads_are_on_time(
 
 // Bug 2705.
 #[test]
-#[should_panic(expected = "to leave unlimited links")]
 fn no_block_is_slowed_while_most_members_are_down() {
     let scenario = draw_with_lanes(228).unwrap().set("settle_s=3").unwrap();
     let record = simulate(&scenario.to_toml().unwrap(), 1);
@@ -308,11 +307,20 @@ fn nodes_recover_from_clock_steps_either_way_while_running_or_across_a_boot() {
         let report = check(&record);
         assert!(report.passed(), "step {step_ms}: {:?}", report.findings);
         assert_eq!(report.worst_node_on_time, 1.0);
-        // A clock that is far out must really have kept the node from the blocks of that time.
-        let needed_repair = record.parts[0].entries.iter().any(|entry| {
-            entry.node == 3 && matches!(entry.event, RecordEvent::Complete { repaired: true, .. })
-        });
-        assert!(needed_repair || i64::abs(step_ms) < 20_000);
+        // A clock that is far out must really have kept the node from the first waves of that time. One that is 20 s
+        // ahead still takes its partners' pushes, and any other needs repair.
+        let at_node = record.parts[0].entries.iter().filter(|entry| entry.node == 3);
+        let ways = Vec::from_iter(at_node.filter_map(|entry| match entry.event {
+            RecordEvent::Complete { block, repaired, later_wave, .. } => {
+                (10..15).contains(&block.slot.0).then_some((repaired, later_wave))
+            }
+            _ => None,
+        }));
+        let was_kept = |&(repaired, later_wave)| repaired || (later_wave && step_ms == 20_000);
+        assert!(
+            (ways.len() == 5 && ways.iter().all(was_kept)) || i64::abs(step_ms) < 20_000,
+            "{ways:?}"
+        );
     }
 }
 
