@@ -363,3 +363,11 @@ The reader's own changes:
 | The search over failovers (2706), and the script of 722 (2640) | Both bugs are fixed, and both tests are again exactly what they were before they were eased. |
 | The script of 2380 | It now fails at over 20 repeats for each block. The bug first gave 1,700. A second model read it, and found that it only adds a bound. |
 | The explorer's [excuse for a forgotten fork](the-explorers-excuses.md) | That model found it sound: a node that began at genesis gets no excuse, and the test has all three edges. |
+
+## After `c58a1831`
+
+| test | why it changed | what it demands now |
+| --- | --- | --- |
+| The checker's deadline for a report | It demanded `missing` within 3 s from a node that lacks the slot's epoch. Such a node can only guess when the slot begins, which is bug 3015. Four tests of the simulator failed with that fix. | If a fault keeps the epoch from a node on the clock, it owes its answer 1 s after it gets the epoch. `a_node_whose_epoch_is_late_owes_its_answers_within_a_second_of_getting_it` plants a later one. |
+| Four tests of `misled_followers` | They put a node behind by a wrong epoch. Since the fix of 3355 it notices, and is not ready, which hid the rule that they test. | The same, on a network that strips the epochs' digests. |
+| `nodes_recover_from_clock_steps_…` | It wanted one repaired block as the sign that the fault had bitten. A clock that is 20 s ahead takes its partners' pushes, and `c58a1831` had one repaired block by chance. | All five blocks of that time are repaired, or at 20 s ahead come by a later wave. |

@@ -812,6 +812,20 @@ mod epochs {
         scenario(bystander(&scenario(0)))
     }
 
+    // Bug 3015.
+    #[test]
+    fn a_node_whose_epoch_is_late_owes_its_answers_within_a_second_of_getting_it() {
+        for (at, broken) in [(8_900 * MILLI, &[][..]), (9_100 * MILLI, &[Concern::Timeliness])] {
+            let mut record = usurped();
+            entry(&mut record, |it| *it == RecordEvent::Missing { slot: Slot(10) }).at = at;
+            expect(&record, broken);
+        }
+        let mut record = usurped();
+        erase(&mut record, |it| *it == RecordEvent::Missing { slot: Slot(10) });
+        erase(&mut record, completes(10));
+        assert_eq!(check(&record).silent, 1);
+    }
+
     #[test]
     fn a_former_leaders_block_is_wrong_whether_or_not_the_node_has_the_epoch_or_voids_it() {
         let record = usurped();

@@ -2,12 +2,12 @@
 
 use kestrel_scenario::record::RecordEvent;
 use kestrel_scenario::scenario::FaultKind;
-use kestrel_scenario::script::{ANSWER_TIME, Cheat, ScriptedSlot};
+use kestrel_scenario::script::{ANSWER_TIME, Cheat, ON_TIME, ScriptedSlot};
 use kestrel_scenario::time::{self, Micros, NEVER, Span};
 use kestrel_shred::{Lane, Slot};
 
 use crate::findings::Findings;
-use crate::history::Run;
+use crate::history::{History, Run};
 use crate::pairs::{Measured, Pair, had_to_be_taken};
 use crate::report::Concern::Timeliness;
 
@@ -169,6 +169,26 @@ fn due_at(run: &Run, node: usize, slot: Slot, mut waiting: Span) -> Micros {
     }
 }
 
+/// On the clock, a node that a fault keeps from a slot's epoch cannot know when the slot begins, so it may not call
+/// the slot missing (T1). It owes its answer a second after it has the epoch, and none if the fault outlasts the run.
+fn earliest_deadline(run: &Run, history: &History, slot: Slot) -> Option<Micros> {
+    let (script, start) = (run.script, run.script.span_of(slot).from);
+    let is_kept_from_epoch = script.scenario.consensus.is_none()
+        && history.touched_by(Span::new(start, start + 1), FaultKind::disables_node)
+        && !history.knows_epoch_of(script, slot, start);
+    if !is_kept_from_epoch {
+        return Some(start);
+    }
+    let first_slot = script.epochs[script.epoch_number(slot)].first_slot;
+    match history.first(start, &RecordEvent::EpochAdded { first_slot }) {
+        Some(at) => Some(at + ON_TIME),
+        None => {
+            let end = Span::new(script.deadline() - 1, script.deadline());
+            (!history.touched_by(end, FaultKind::disables_node)).then_some(start)
+        }
+    }
+}
+
 fn silent_nodes(run: &Run, slot: &ScriptedSlot, findings: &mut Findings) -> usize {
     let span = run.script.span_of(slot.slot);
     let leader = run.nodes[slot.leader].in_slot(slot.slot);
@@ -179,8 +199,10 @@ fn silent_nodes(run: &Run, slot: &ScriptedSlot, findings: &mut Findings) -> usiz
     let last_shred = leader.sent.or(cheated).filter(|_| !is_kept_back);
     let mut silent = 0;
     for (node, history) in run.histories() {
+        let Some(earliest) = earliest_deadline(run, history, slot.slot) else { continue };
         let deadline =
             history.timed_from(slot.slot, last_shred.unwrap_or(span.until)) + ANSWER_TIME;
+        let deadline = deadline.max(earliest);
         let in_slot = history.in_slot(slot.slot);
         let completed = in_slot.completions.first().map(|done| done.at);
         let answered = [completed, in_slot.missing, in_slot.invalid].into_iter().flatten().min();
