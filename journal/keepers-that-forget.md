@@ -47,7 +47,16 @@ Neither was built. Two cheaper rules cover each other instead [R]:
    The three have the input of a run in which the slot was never booked, and one keeper is down. A design must either stop in both, or sign in both. This one signs, since the second is an ordinary failover.
 4. **On the clock, two thirds of the keepers go back together, and one of them has restarted.** With the leader, they have the input of nodes that booted on a fast clock and were set right. A file would tell them apart.
 
-Two gaps could be closed, and are not. A leader does not wait for its own record, so that may lack its last milliseconds, or more if its disk fails. And a keeper with a sound file books before its peers have said whether there is a later one.
+One gap could be closed, and is not. A leader does not wait for its own record, so that may lack its last milliseconds, or more if its disk fails.
+
+## What an independent test then found
+
+The model takes it that a keeper knows when it has forgotten, and five double signatures lay exactly there (bugs 3660 to 3663, and 3669). Three more bugs stopped signing (3664 to 3666). Each has its page.
+
+- **Two thirds of the others cannot be demanded of a new keeper** [R]. A leader that can sign has that much in reach only if its stake is at least the keeper's. A new ledger of 18%, 55% and 27% would not begin while the last is down.
+  So the keeper's own stake still counts towards the two thirds, but most of the others that have answered must agree, and witnesses can contradict it for as long as it has that file.
+- **One member's word cannot be enough for doubt** [R]. A small liar would put every keeper of a new ledger in doubt, with nobody left to tell them.
+- **Being unready while in doubt would only slow an upgrade** that is tried again, and not help where all nodes go at once. So the heading survives release 0.3.0 instead.
 
 ## What it costs
 
@@ -60,7 +69,7 @@ Real processes on one busy machine, one run each [M]. The time is from the last 
 | 4 | 0.22 s | 0.15 s | 0.16 s | 0.05 s |
 | 4, of which one is down | 0.53 s | 0.09 s | 4.2 s | 4.1 s |
 
-An upgrade from 0.3.0, node by node, took under 0.2 s a step among two and among four. A new ledger of both releases began as fast. A node that goes back to 0.3.0 and forth again finds its file in doubt, and recovers.
+An upgrade from 0.3.0, node by node, took under 0.2 s a step among two and among four. A new ledger of both releases began as fast. A node that goes back to 0.3.0 and forth again keeps its file's heading (bug 3665).
 
 | `OpenSlot` and `Publish` over gRPC, at p50 in three alternating runs of 100 | 0.3.0 | now |
 | --- | --- | --- |

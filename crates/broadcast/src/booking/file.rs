@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use kestrel_link::time::{Time, ms};
 use kestrel_link::wire::booking::{Booked, Reference};
+use kestrel_link::wire::keeping::Share;
 use kestrel_link::wire::nonce::Nonce;
 use kestrel_shred::{PublicKey, Slot};
 
@@ -55,6 +56,8 @@ pub struct Heading {
     pub term: u64,
     /// Why it may lack a booking.
     pub doubt: Option<Doubt>,
+    /// Whether it takes itself for the node's first file, so that any earlier one shows a loss.
+    pub is_first: bool,
 }
 
 /// One fact in a keeper's file. In their order, they give all that it must remember.
@@ -70,6 +73,8 @@ pub enum KeptLine {
     Released(PageName, Slot, Reference),
     /// The lowest and the highest id that this member has given for its own file.
     Met(PublicKey, [u64; 2]),
+    /// The keeper is in doubt, but has learnt these slots again.
+    Learnt(Share),
     /// What the file says of itself.
     Heading(Heading),
     /// What the driver has found wrong with the file. It is never written.
@@ -168,10 +173,14 @@ impl File {
         self.room = self.room.saturating_sub(1);
     }
 
-    /// Returns the answer if all lines are durable. Otherwise it is kept until they are.
-    pub(super) fn hold(&mut self, key: PublicKey, nonce: Nonce, answer: Booked) -> Option<Booked> {
+    /// Returns the answer if all lines are durable, unless it `must_wait`. Otherwise it is kept.
+    pub(super) fn hold(
+        &mut self,
+        (key, nonce, answer): (PublicKey, Nonce, Booked),
+        must_wait: bool,
+    ) -> Option<Booked> {
         let needed = self.begun + u64::from(!matches!(self.owed, Owed::Nothing));
-        if needed <= self.saved {
+        if needed <= self.saved && !must_wait {
             return Some(answer);
         }
         let waiting = self.waiting.entry(key).or_default();
@@ -200,8 +209,8 @@ impl File {
         (self.begun, self.next_task_at) = (self.begun + 1, now + SYNC_GAP);
     }
 
-    /// Takes the outcome of the latest task, and returns the answers that may now be sent.
-    pub(super) fn end_task(&mut self, now: Time, is_done: bool) -> Vec<(PublicKey, Nonce, Booked)> {
+    /// Takes the outcome of the latest task.
+    pub(super) fn end_task(&mut self, now: Time, is_done: bool) {
         self.ended = self.begun;
         match (is_done, self.is_read) {
             (false, is_read) => {
@@ -211,6 +220,14 @@ impl File {
             (true, false) => (self.is_read, self.owed) = (true, Owed::Everything),
             (true, true) => self.saved = self.ended,
         }
+    }
+
+    pub(super) fn drop_answers(&mut self) {
+        self.waiting.clear();
+    }
+
+    /// The answers whose lines are durable.
+    pub(super) fn take_answers(&mut self) -> Vec<(PublicKey, Nonce, Booked)> {
         let mut ready = Vec::new();
         self.waiting.retain(|&key, waiting| {
             let saved = waiting.partition_point(|&(needed, ..)| needed <= self.saved);

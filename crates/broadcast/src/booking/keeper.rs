@@ -2,7 +2,7 @@
 //!
 //! A member reaches nothing but its own pages, each of which has a fixed size and a budget.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -22,6 +22,7 @@ use kestrel_shred::{PublicKey, Slot};
 use super::HORIZON;
 use super::file::{Doubt, File, KeeperResult, KeeperTask, KeptLine, PageName};
 use super::page::Page;
+use super::recovery::Verdict;
 use super::roll::roll;
 use super::rounds::BATCH_GAP;
 use super::standing::Standing;
@@ -144,7 +145,10 @@ impl Keeper {
                 answer.refused |= 1 << bit;
             }
         }
-        let ready = if needs_file { self.file.hold(key, nonce, answer) } else { Some(answer) };
+        let ready = match needs_file {
+            true => self.file.hold((key, nonce, answer), self.standing.awaits_roll(env)),
+            false => Some(answer),
+        };
         if let Some(answer) = ready {
             out.answer_at_any_address(env, from, &Message::Booked(nonce, answer));
         }
@@ -211,6 +215,12 @@ impl Keeper {
         self.follow_term(env);
         match message {
             Keeping::Roll(roll) => self.answer_roll(env, out, from, (challenge, roll)),
+            // It cannot tell yet whether it is sure. If its disk fails, it never calls the roll.
+            Keeping::Recall(_)
+                if self.standing.awaits_roll(env) && env.now < self.began.0 + HORIZON =>
+            {
+                return Err(DropReason::Early);
+            }
             Keeping::Recall(share) => {
                 let answer = Keeping::Recalled(share, self.holdings(env, share, lowest));
                 out.send_message(env, from, &Message::Keeping(challenge, answer));
@@ -253,7 +263,10 @@ impl Keeper {
             let call = self.standing.roll_call.as_ref();
             let (challenge, file) =
                 call.map_or((0, 0), |it| (it.challenge_for(&key), self.standing.heading.id));
-            let answer = Roll { echo, known: self.peers[&key].files, ..roll(env, file) };
+            let mut answer = Roll { echo, known: self.peers[&key].files, ..roll(env, file) };
+            // The file may have slots of epochs that this node has yet to be given again.
+            let booked = self.pages.values().map(|it| Slot(it.end().0.saturating_sub(1)));
+            answer.last_slot = booked.fold(answer.last_slot, Slot::max);
             // An answer is asked for only once, or two nodes that miss each other's challenges would never stop.
             let challenge = if heard.echo == 0 { challenge } else { 0 };
             out.answer_at_any_address(
@@ -313,19 +326,28 @@ impl Keeper {
         if self.standing.wake_at() <= env.now {
             let lessons = self.standing.tick(env, out, self.file.is_saved());
             self.forgotten = self.forgotten.max(lessons.bar);
-            for (share, told) in lessons.shares {
+            for (share, Verdict { told, is_of_keepers }) in lessons.shares {
                 let page = self.pages.entry(name_of(share)).or_default();
+                // The keepers' word would do for an empty file. An old entry may have been released since (B12).
+                let slots = share.epoch..=env.cluster.epoch_of_slot(share.epoch).spec().last_slot;
+                let entries = told.iter().flat_map(|it| &it.entries);
+                for (slot, _) in entries.filter(|it| is_of_keepers && slots.contains(&it.0)) {
+                    page.references.remove(slot);
+                }
                 told.iter().for_each(|it| page.learn(it));
             }
         }
+        self.send_answers(env, out);
         if std::mem::take(&mut self.standing.has_changed) {
             self.file.rewrite();
         }
         if self.file.wake_at() <= env.now {
             let first =
                 [KeptLine::Forgotten(self.forgotten), KeptLine::Heading(self.standing.heading)];
+            let learnt = self.standing.recovery.iter().flat_map(|it| &it.learnt);
             self.file.begin_task(env.now, || {
-                first.into_iter().chain(lines(&self.pages, &self.peers)).collect()
+                let first = first.into_iter().chain(learnt.map(|&it| KeptLine::Learnt(it)));
+                first.chain(lines(&self.pages, &self.peers)).collect()
             });
         }
     }
@@ -346,7 +368,17 @@ impl Keeper {
         if !was_saved {
             self.standing.review_by(env.now);
         }
-        for (key, nonce, answer) in self.file.end_task(env.now, result.is_ok()) {
+        self.file.end_task(env.now, result.is_ok());
+        self.send_answers(env, out);
+    }
+
+    fn send_answers(&mut self, env: &Env, out: &mut Outputs) {
+        if std::mem::take(&mut self.standing.has_fallen) {
+            self.file.drop_answers();
+        } else if self.standing.awaits_roll(env) {
+            return;
+        }
+        for (key, nonce, answer) in self.file.take_answers() {
             if let Some(to) = env.cluster.index_of(&key) {
                 out.answer_at_any_address(env, to, &Message::Booked(nonce, answer));
             }
@@ -355,6 +387,7 @@ impl Keeper {
 
     fn recall(&mut self, env: &Env, lines: &[KeptLine]) {
         let (mut heading, mut found) = (None, lines.is_empty().then_some(Doubt::New));
+        let mut learnt = BTreeSet::new();
         for &line in lines {
             match line {
                 KeptLine::Booked(name, slot, reference) => {
@@ -366,11 +399,12 @@ impl Keeper {
                 KeptLine::Barred(name, bar) => self.pages.entry(name).or_default().bar = bar,
                 KeptLine::Forgotten(slot) => self.forgotten = slot,
                 KeptLine::Met(key, files) => _ = self.meet(key, files),
+                KeptLine::Learnt(share) => _ = learnt.insert(share),
                 KeptLine::Heading(it) => heading = Some(it),
                 KeptLine::Found(doubt) => found = Some(doubt),
             }
         }
-        self.standing.begin(env, heading, found);
+        self.standing.begin(env, (heading, learnt), found);
     }
 }
 

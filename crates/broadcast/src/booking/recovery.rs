@@ -38,9 +38,16 @@ pub(super) struct Recovery {
     from: Time,
     pub(super) wake_at: Time,
     /// Each of these has at most one entry for each member of each epoch that has been held.
-    learnt: BTreeSet<Share>,
+    pub(super) learnt: BTreeSet<Share>,
     queue: VecDeque<Share>,
     inquiries: BTreeMap<Share, Inquiry>,
+}
+
+/// The answers that together hold every booked slot of a share.
+pub(super) struct Verdict {
+    pub(super) told: Vec<Holdings>,
+    /// Whether keepers have given it. Otherwise it rests on the leader's record.
+    pub(super) is_of_keepers: bool,
 }
 
 /// The questions about one share.
@@ -101,7 +108,7 @@ impl Recovery {
         env: &Env,
         out: &mut Outputs,
         is_damaged: bool,
-    ) -> Vec<(Share, Vec<Holdings>)> {
+    ) -> Vec<(Share, Verdict)> {
         if env.now < self.from {
             return Vec::new();
         }
@@ -168,13 +175,12 @@ impl Inquiry {
         self.rounds.ask((env, out), PATIENCE, silent, |_| Keeping::Recall(share));
     }
 
-    /// The answers that together hold every booked slot, once there are such.
     fn verdict(
         &self,
         (env, out): (&Env, &Outputs),
         (leader, epoch): (ValidatorIndex, Slot),
         is_damaged: bool,
-    ) -> Option<Vec<Holdings>> {
+    ) -> Option<Verdict> {
         let (keepers, answer) =
             (Keepers::new(env, Some(leader), epoch), |it| self.answers.get(env.cluster.key(it)));
         let is_heard = |it| Some(it) == env.me || answer(it).is_some() || cannot_answer(out, it);
@@ -194,7 +200,8 @@ impl Inquiry {
                 passed += weight;
                 3 * (passed - weight) <= total
             });
-            return Some(lowest.map(|it| it.0.clone()).collect());
+            let told = lowest.map(|it| it.0.clone()).collect();
+            return Some(Verdict { told, is_of_keepers: true });
         }
         // Too few keepers can tell, and those within reach would be enough to book. The leader's own record stands in.
         let is_leader_sound = match answer(leader) {
@@ -202,6 +209,7 @@ impl Inquiry {
             None => cannot_answer(out, leader) && !is_damaged,
         };
         let all = keepers.all().map(|it| it.0).chain([leader]).filter_map(answer);
-        (is_leader_sound && 3 * heard >= 2 * total).then(|| all.cloned().collect())
+        (is_leader_sound && 3 * heard >= 2 * total)
+            .then(|| Verdict { told: all.cloned().collect(), is_of_keepers: false })
     }
 }

@@ -31,6 +31,16 @@ struct Heard {
     last_slot: Slot,
 }
 
+/// The stakes of the members of one epoch that are asked.
+#[derive(Default)]
+struct Tally {
+    total: u128,
+    own: u128,
+    /// The others that know no other file of this node's, and those that do.
+    agree: u128,
+    deny: u128,
+}
+
 pub(super) struct RollCall {
     pub(super) rounds: Rounds,
     /// At most one for each key that has been listed since the start.
@@ -93,13 +103,40 @@ impl RollCall {
         said.or((Some(member) == env.me || cannot_answer(out, member)).then_some(false))
     }
 
-    /// Whether over two thirds of an epoch's stake know no file of this node's but `file`. Any leader that can sign has
-    /// that much within reach.
+    /// What the members have said of `file`, in each epoch in which over two thirds have answered, this node included.
+    /// Any leader that can sign has that much within reach.
+    fn quorums(&self, env: &Env, out: &Outputs, file: u64) -> impl Iterator<Item = Tally> {
+        let tallies = epochs_with_bookings(env).map(move |epoch| {
+            let mut tally = Tally { total: stake(asked(env, epoch).iter()), ..Tally::default() };
+            for member in asked(env, epoch) {
+                *match self.others_known(env, out, member.index, file) {
+                    _ if Some(member.index) == env.me => &mut tally.own,
+                    Some(false) => &mut tally.agree,
+                    Some(true) => &mut tally.deny,
+                    None => continue,
+                } += u128::from(member.stake);
+            }
+            tally
+        });
+        tallies.filter(|it| 3 * (it.own + it.agree + it.deny) > 2 * it.total)
+    }
+
+    /// Whether over two thirds of an epoch's stake have answered, and that is not this node's alone.
+    pub(super) fn has_quorum(&self, env: &Env, out: &Outputs) -> bool {
+        self.quorums(env, out, 0).any(|it| it.agree + it.deny > 0 || it.own == it.total)
+    }
+
+    /// Whether over two thirds of an epoch's stake know no file of this node's but `file`. However much stake the node
+    /// has, most of the others that have answered must say so too.
     pub(super) fn knows_only(&self, env: &Env, out: &Outputs, file: u64) -> bool {
-        epochs_with_bookings(env).any(|epoch| {
-            let agrees = |it: &&Member| self.others_known(env, out, it.index, file) == Some(false);
-            3 * stake(epoch.members().iter().filter(agrees)) > 2 * epoch.total_stake()
+        self.quorums(env, out, file).any(|it| {
+            3 * (it.own + it.agree) > 2 * it.total && (it.agree > it.deny || it.own == it.total)
         })
+    }
+
+    /// Whether over two thirds have answered, and at least half of the others among them know another file than `file`.
+    pub(super) fn mostly_denies(&self, env: &Env, out: &Outputs, file: u64) -> bool {
+        self.quorums(env, out, file).any(|it| it.deny >= it.agree.max(1))
     }
 
     /// Whether witnesses know a file of this node's from before `file`.
@@ -112,7 +149,7 @@ impl RollCall {
         self.witnessed(env, |it| it.known[1]).unwrap_or(0)
     }
 
-    /// How far the witnesses' epochs reach.
+    /// How far the witnesses' epochs and bookings reach.
     pub(super) fn last_slot(&self, env: &Env) -> Slot {
         self.witnessed(env, |it| it.last_slot).unwrap_or_default()
     }
@@ -122,7 +159,7 @@ impl RollCall {
         self.witnessed(env, |it| it.wall.0).map(WallOffset)
     }
 
-    /// The highest `value` that *witnesses* have reached, who are over a fifth of the stake that is asked in some epoch.
+    /// The highest `value` that *witnesses* have reached, who are over a fifth of the others' stake that is asked in some epoch.
     /// So one of four equal validators is believed, and a few liars among many cannot idle a keeper.
     fn witnessed<T: Ord + Copy>(&self, env: &Env, value: impl Fn(&Heard) -> T) -> Option<T> {
         let of_epoch = |epoch| {
@@ -130,7 +167,8 @@ impl RollCall {
                 |it: &Member| Some((value(self.heard.get(env.cluster.key(it.index))?), it.stake));
             let mut said = Vec::from_iter(asked(env, epoch).iter().filter_map(said));
             said.sort_unstable();
-            let (total, mut so_far) = (stake(asked(env, epoch).iter()), 0);
+            let others = asked(env, epoch).iter().filter(|it| Some(it.index) != env.me);
+            let (total, mut so_far) = (stake(others), 0);
             said.into_iter().rev().find_map(|(value, stake)| {
                 so_far += u128::from(stake);
                 (5 * so_far > total).then_some(value)

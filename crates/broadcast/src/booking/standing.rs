@@ -4,24 +4,25 @@
 //! no file ──> New ── two thirds know no other file ─────────────────────> sound
 //!              │ witnesses know another                                    │  ^
 //!              v                                                           │  │
-//! a copy ───> Lost <── a takeover, or witnesses know a later file ─────────┘  │
+//! a copy ───> Lost <── a takeover, or witnesses know another file ─────────┘  │
 //! damage ───> Damaged      both: the peers have told it every leader's slots ─┘
 //! ```
 //!
 //! On the clock there is no file, and the keeper only takes the time from its peers.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use kestrel_link::io::env::Env;
 use kestrel_link::io::outputs::Outputs;
 use kestrel_link::time::{Time, WallOffset};
-use kestrel_link::wire::keeping::{Holdings, Share};
+use kestrel_link::wire::keeping::Share;
 use kestrel_shred::Slot;
 
 use super::HORIZON;
 use super::file::{Doubt, Heading};
 use super::keepers::{epochs_with_bookings, last_slot};
-use super::recovery::Recovery;
+use super::recovery::{Recovery, Verdict};
 use super::roll::RollCall;
 
 /// On the clock, the peers' time matters only for this long after a start.
@@ -37,6 +38,10 @@ pub(super) struct Standing {
     pub(super) recovery: Option<Recovery>,
     /// Witnesses are believed once in each process, so that they cannot keep it in doubt.
     was_contradicted: bool,
+    /// Under consensus: whether the peers have had their chance to tell of a later file.
+    has_called_roll: bool,
+    /// Whether it has fallen into doubt since the keeper last looked, so that the answers that wait may be wrong.
+    pub(super) has_fallen: bool,
     /// On the clock: whether the peers have had their chance to tell the time, and what they have told.
     pub(super) peers_time: (bool, Option<WallOffset>),
     /// When the roll call's answers are next weighed.
@@ -46,21 +51,26 @@ pub(super) struct Standing {
 /// What a keeper has learnt.
 #[derive(Default)]
 pub(super) struct Lessons {
-    pub(super) shares: Vec<(Share, Vec<Holdings>)>,
+    pub(super) shares: Vec<(Share, Verdict)>,
     /// It has not asked about the slots before this one, and never will.
     pub(super) bar: Slot,
 }
 
 impl Standing {
     /// Goes by a file that has just been read. One without a `heading` is from release 0.3.0, or is the operator's word.
-    pub(super) fn begin(&mut self, env: &Env, heading: Option<Heading>, found: Option<Doubt>) {
-        self.heading =
-            heading.unwrap_or(Heading { id: new_id(env, 0), term: env.term, doubt: None });
+    pub(super) fn begin(
+        &mut self,
+        env: &Env,
+        (heading, learnt): (Option<Heading>, BTreeSet<Share>),
+        found: Option<Doubt>,
+    ) {
+        let blank = Heading { id: new_id(env, 0), term: env.term, ..Heading::default() };
+        self.heading = heading.unwrap_or(blank);
         match (found, self.heading.doubt) {
-            (Some(Doubt::New), _) => self.heading.doubt = found,
+            (Some(Doubt::New), _) => (self.heading.doubt, self.heading.is_first) = (found, true),
             (Some(doubt), _) => self.fall_into(env, doubt, 0),
             (None, None | Some(Doubt::New)) => {}
-            (None, Some(_)) => self.recovery = Some(Recovery::new(env.now)),
+            (None, Some(_)) => self.recovery.insert(Recovery::new(env.now)).learnt = learnt,
         }
         self.follow_term(env);
     }
@@ -76,6 +86,7 @@ impl Standing {
     fn fall_into(&mut self, env: &Env, doubt: Doubt, known: u64) {
         self.heading.doubt = self.heading.doubt.max(Some(doubt));
         self.heading.id = new_id(env, known.max(self.heading.id));
+        (self.heading.is_first, self.has_fallen) = (false, true);
         (self.roll_call, self.recovery) = (None, Some(Recovery::new(env.now)));
         (self.has_changed, self.review_at) = (true, Some(env.now));
     }
@@ -84,6 +95,11 @@ impl Standing {
     pub(super) fn is_sure_of(&self, share: Share) -> bool {
         self.heading.doubt.is_none()
             || self.recovery.as_ref().is_some_and(|it| it.has_learnt(share))
+    }
+
+    /// Whether its answers must wait, since the peers may be about to tell of a later file.
+    pub(super) fn awaits_roll(&self, env: &Env) -> bool {
+        !self.has_called_roll && epochs_with_bookings(env).next().is_some()
     }
 
     /// The doubt for which it books nothing for some leader, unless that is only the doubt of a new keeper.
@@ -116,8 +132,11 @@ impl Standing {
         } else if epochs_with_bookings(env).next().is_some() || self.roll_call.is_some() {
             let call = self.roll_call.get_or_insert_with(|| RollCall::new(env, out));
             call.ask(env, out, 0, true);
-            self.peers_time = (call.is_over(env, out), call.wall_offset(env));
-            self.review_at = (!self.peers_time.0).then(|| call.patience_ends());
+            let is_over = call.is_over(env, out);
+            let has_heard = self.peers_time.0 || (is_over && call.has_quorum(env, out));
+            self.peers_time = (has_heard, call.wall_offset(env));
+            let next = if is_over { began + TIME_IS_ASKED_FOR } else { call.patience_ends() };
+            self.review_at = (!has_heard).then_some(next);
         }
     }
 
@@ -139,28 +158,35 @@ impl Standing {
         let Some(recovery) = &mut self.recovery else { return Lessons::default() };
         let shares = recovery.tick(env, out, self.heading.doubt == Some(Doubt::Damaged));
         // Slots may have been booked in epochs that this node has yet to be given again.
-        let has_epochs =
-            self.roll_call.as_ref().is_some_and(|it| it.last_slot(env) <= last_slot(env));
+        let call = self.roll_call.as_ref().filter(|it| it.has_quorum(env, out));
+        let has_epochs = call.is_some_and(|it| it.last_slot(env) <= last_slot(env));
         let bar = first_epoch.filter(|_| has_epochs && recovery.lacking(env).next().is_none());
         if bar.is_some() {
             (self.heading.doubt, self.recovery) = (None, None);
         }
-        self.has_changed |= bar.is_some() || self.doubt(env) != lacked;
+        self.has_changed |= bar.is_some() || !shares.is_empty() || self.doubt(env) != lacked;
         Lessons { shares, bar: bar.unwrap_or_default() }
     }
 
     fn review(&mut self, env: &Env, out: &Outputs) {
-        let (Some(call), Heading { id, doubt, .. }) = (&self.roll_call, self.heading) else {
+        let (Some(call), Heading { id, doubt, is_first, .. }) = (&self.roll_call, self.heading)
+        else {
             return;
         };
         let (latest, is_new) = (call.latest_file(env), doubt == Some(Doubt::New));
-        if !self.was_contradicted && (latest > id || (is_new && call.knows_earlier(env, id))) {
+        let is_over = call.is_over(env, out);
+        let had_another = (is_first && call.knows_earlier(env, id))
+            || (is_new && is_over && call.mostly_denies(env, out, id));
+        if !self.was_contradicted && (latest > id || had_another) {
             self.was_contradicted = true;
             self.fall_into(env, Doubt::Lost, latest);
-        } else if is_new && !call.is_over(env, out) {
+        } else if !is_over {
             self.review_by(call.patience_ends());
-        } else if is_new && call.knows_only(env, out, id) {
-            (self.heading.doubt, self.has_changed) = (None, true);
+        } else {
+            self.has_called_roll = true;
+            if is_new && call.knows_only(env, out, id) {
+                (self.heading.doubt, self.has_changed) = (None, true);
+            }
         }
     }
 }

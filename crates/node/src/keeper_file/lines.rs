@@ -1,13 +1,15 @@
 //! The text of a keeper's file, which has one line for each fact. Release 0.3.0 skips the lines that it does not know.
 
-use kestrel_protocol::{Doubt, Heading, KeptLine, PageName, Reference};
+use kestrel_protocol::{Doubt, Heading, KeptLine, PageName, Reference, Share};
 use kestrel_shred::Slot;
 
-const STANDINGS: [(Option<Doubt>, &str); 4] = [
-    (None, "sound"),
-    (Some(Doubt::New), "new"),
-    (Some(Doubt::Lost), "lost"),
-    (Some(Doubt::Damaged), "damaged"),
+/// The word for a heading's doubt, and for whether the file is the first.
+const STANDINGS: [((Option<Doubt>, bool), &str); 5] = [
+    ((None, false), "sound"),
+    ((None, true), "first"),
+    ((Some(Doubt::New), true), "new"),
+    ((Some(Doubt::Lost), false), "lost"),
+    ((Some(Doubt::Damaged), false), "damaged"),
 ];
 
 pub(super) fn text(lines: &[KeptLine]) -> String {
@@ -24,9 +26,11 @@ fn line(line: KeptLine) -> Option<String> {
         KeptLine::Barred(page, slot) => format!("barred {} {slot}\n", name(page)),
         KeptLine::Forgotten(slot) => format!("forgotten {slot}\n"),
         KeptLine::Met(key, [lowest, highest]) => format!("met {key} {lowest} {highest}\n"),
-        KeptLine::Heading(Heading { id, term, doubt }) => {
-            format!("file {id} {term} {}\n", STANDINGS.iter().find(|it| it.0 == doubt)?.1)
+        KeptLine::Heading(Heading { id, term, doubt, is_first }) => {
+            let standing = STANDINGS.iter().find(|it| it.0 == (doubt, is_first))?.1;
+            format!("file {id} {term} {standing}\n")
         }
+        KeptLine::Learnt(it) => format!("learnt {} {}\n", it.leader, it.epoch),
         KeptLine::Found(_) => return None,
     })
 }
@@ -60,9 +64,12 @@ fn parse(line: &str) -> Option<KeptLine> {
         ["met", key, lowest, highest] => {
             KeptLine::Met(key.parse().ok()?, [number(lowest)?, number(highest)?])
         }
+        ["learnt", key, epoch] => {
+            KeptLine::Learnt(Share { leader: key.parse().ok()?, epoch: Slot(number(epoch)?) })
+        }
         ["file", id, term, standing] => {
-            let doubt = STANDINGS.iter().find(|it| it.1 == standing)?.0;
-            KeptLine::Heading(Heading { id: number(id)?, term: number(term)?, doubt })
+            let (doubt, is_first) = STANDINGS.iter().find(|it| it.1 == standing)?.0;
+            KeptLine::Heading(Heading { id: number(id)?, term: number(term)?, doubt, is_first })
         }
         _ => return None,
     })

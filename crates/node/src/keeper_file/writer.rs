@@ -2,13 +2,18 @@
 //!
 //! Its *head* is a [`Record`] beside it, which has the length and the hash of all that any answer has rested on. So a crash
 //! can tear only what lies beyond that length. While the file is being replaced, the head names both versions.
+//!
+//! Release 0.3.0 rewrites the file without its heading, and leaves the head as it is. So each version ends with a *mark*,
+//! which that release keeps, and the head has the heading that goes with the mark.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
-use kestrel_protocol::{Doubt, KeeperTask, KeptLine};
+use kestrel_protocol::{Doubt, KeeperTask, KeptLine, PageName};
+use kestrel_shred::{PublicKey, Slot};
 
 use super::lines::{parse_all, parse_bar, text};
 use crate::files::sync_name;
@@ -17,6 +22,9 @@ use crate::stamp::replace_stamped;
 
 /// The most versions that a head names, after replacements that have failed.
 const MOST_VERSIONS: usize = 8;
+
+/// A mark is a bar for this key, which is nobody's.
+const MARKED: PageName = PageName { key: PublicKey([0xff; 32]), is_of_first_epoch: true };
 
 pub(super) struct Writer {
     pub(super) path: PathBuf,
@@ -28,11 +36,20 @@ pub(super) struct Writer {
     file: Option<(File, blake3::Hasher)>,
     /// The head's line for each sound version that may be at the path.
     versions: Vec<String>,
+    /// The head's lines for the mark and the heading of the latest version.
+    legacy: String,
 }
 
 impl Writer {
     pub(super) fn new(path: PathBuf) -> Self {
-        Self { path, folder: None, lock: None, file: None, versions: Vec::new() }
+        Self {
+            path,
+            folder: None,
+            lock: None,
+            file: None,
+            versions: Vec::new(),
+            legacy: String::new(),
+        }
     }
 
     pub(super) fn run(&mut self, task: KeeperTask) -> io::Result<Vec<KeptLine>> {
@@ -40,7 +57,7 @@ impl Writer {
         match task {
             KeeperTask::Read => return self.read(),
             KeeperTask::Append(lines) => self.append(&text(&lines))?,
-            KeeperTask::Replace(lines) => self.replace(text(&lines))?,
+            KeeperTask::Replace(lines) => self.replace(&lines)?,
         }
         // The next start would not find a file that has been removed, replaced or unmounted meanwhile.
         match self.file.as_ref().map(|(file, _)| leads_to(&self.path, file)).transpose()? {
@@ -82,10 +99,12 @@ impl Writer {
             Err(error) if error.kind() == io::ErrorKind::NotFound => None,
             bytes => Some(bytes?),
         };
-        let (lines, doubt) = judge(bytes.as_deref(), Record::read_at(&self.head())?);
+        let (mut lines, doubt) = judge(bytes.as_deref(), Record::read_at(&self.head())?);
+        self.legacy = legacy(&lines);
+        lines.retain(|it| !is_mark(it));
         let path = self.path.display();
         match doubt {
-            None => {
+            None | Some(Doubt::New) => {
                 self.versions =
                     vec![version(blake3::Hasher::new().update(&bytes.unwrap_or_default()))]
             }
@@ -103,8 +122,9 @@ impl Writer {
         self.write_head()
     }
 
-    fn replace(&mut self, text: String) -> io::Result<()> {
-        let mut hash = blake3::Hasher::new();
+    fn replace(&mut self, lines: &[KeptLine]) -> io::Result<()> {
+        let lines = [lines, &[new_mark()]].concat();
+        let (text, mut hash) = (text(&lines), blake3::Hasher::new());
         let new = version(hash.update(text.as_bytes()));
         if self.versions.len() == MOST_VERSIONS {
             self.versions.remove(1);
@@ -112,17 +132,44 @@ impl Writer {
         self.versions.push(new.clone());
         self.write_head()?;
         self.file = Some((replace_stamped(&self.path, |_| text)?, hash));
-        self.versions = vec![new];
+        (self.versions, self.legacy) = (vec![new], legacy(&lines));
         self.write_head()
     }
 
     fn write_head(&self) -> io::Result<()> {
-        Record::replace(&self.head(), &format!("head\n{}", self.versions.join("\n"))).map(drop)
+        let text = format!("head\n{}{}", self.legacy, self.versions.join("\n"));
+        Record::replace(&self.head(), &text).map(drop)
     }
 
     fn head(&self) -> PathBuf {
         self.path.with_added_extension("head")
     }
+}
+
+/// It is the time, so that no earlier version has it. Its top bit is set, since 0.3.0 drops the bars that have passed.
+fn new_mark() -> KeptLine {
+    let time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    KeptLine::Barred(MARKED, Slot(time.as_nanos() as u64 | 1 << 63))
+}
+
+fn is_mark(line: &KeptLine) -> bool {
+    matches!(line, KeptLine::Barred(MARKED, _))
+}
+
+fn is_heading(line: &KeptLine) -> bool {
+    matches!(line, KeptLine::Heading(_))
+}
+
+fn legacy(lines: &[KeptLine]) -> String {
+    text(&Vec::from_iter(lines.iter().copied().filter(|it| is_mark(it) || is_heading(it))))
+}
+
+/// The heading of the version from which 0.3.0 has made `lines`, if that was the last that `head` has seen.
+fn inherited_heading(lines: &[KeptLine], head: &Record) -> Option<KeptLine> {
+    let legacy = Vec::from_iter(parse_all(format!("{}\n", head.text).as_bytes()).flatten());
+    let mark = legacy.iter().find(|it| is_mark(it))?;
+    let is_heir = head.origin == Origin::Written && lines.contains(mark);
+    legacy.into_iter().find(is_heading).filter(|_| is_heir)
 }
 
 fn version(hash: &blake3::Hasher) -> String {
@@ -147,16 +194,23 @@ fn judge(file: Option<&[u8]>, head: Option<Record>) -> (Vec<KeptLine>, Option<Do
     {
         // The head may have been about to follow, and a leader does not wait for its own lines.
         let unanswered = parse_all(&bytes[len..]).map_while(|it| it);
-        let lines = parse_all(&bytes[..len]).flatten().chain(unanswered).collect();
-        return (lines, (head.origin == Origin::Copied).then_some(Doubt::Lost));
+        let lines = Vec::from_iter(parse_all(&bytes[..len]).flatten().chain(unanswered));
+        // The first replacement of a file of 0.3.0 may have been cut off.
+        let is_older = len > 0 && !lines.iter().any(|it| is_mark(it) || is_heading(it));
+        let doubt = (head.origin == Origin::Copied).then_some(Doubt::Lost);
+        return (lines, doubt.or(is_older.then_some(Doubt::New)));
     }
     let lines = Option::<Vec<_>>::from_iter(parse_all(bytes)).unwrap_or_default();
-    let has_heading = lines.iter().any(|it| matches!(it, KeptLine::Heading(_)));
+    let has_heading = lines.iter().any(is_heading);
     match (file, head) {
         (None, head) => (lines, head.map(|_| Doubt::Lost)),
-        // Release 0.3.0 writes no head, and leaves one as it is.
-        (Some(_), head) if !lines.is_empty() && !has_heading => (lines, head.map(|_| Doubt::Lost)),
-        (Some(_), _) => (Vec::new(), Some(Doubt::Damaged)),
+        (Some(_), _) if lines.is_empty() || has_heading => (Vec::new(), Some(Doubt::Damaged)),
+        // Release 0.3.0 wrote it. Only the peers can tell whether this is the upgrade, or a backup has come back.
+        (Some(_), None) => (lines, Some(Doubt::New)),
+        (Some(_), Some(head)) => match inherited_heading(&lines, &head) {
+            Some(heading) => ([lines, vec![heading]].concat(), None),
+            None => (lines, Some(Doubt::Lost)),
+        },
     }
 }
 
@@ -169,8 +223,7 @@ fn length_of(line: &str, file: Option<&[u8]>) -> Option<usize> {
 
 #[cfg(test)]
 mod tests {
-    use kestrel_protocol::{Heading, PageName, Reference};
-    use kestrel_shred::{PublicKey, Slot};
+    use kestrel_protocol::{Heading, Reference, Share};
 
     use super::*;
 
@@ -198,12 +251,13 @@ mod tests {
         assert_eq!(writer.run(KeeperTask::Read).unwrap(), []);
         let lines = vec![
             KeptLine::Forgotten(Slot(3)),
-            KeptLine::Heading(Heading { id: 8, term: 2, doubt: None }),
+            KeptLine::Heading(Heading { id: 8, term: 2, doubt: None, is_first: true }),
             KeptLine::Met(KEY, [1, 9]),
             KeptLine::Barred(page(true), Slot(4)),
             booked(5),
             KeptLine::Released(page(true), Slot(5), Reference(1)),
             booked(6),
+            KeptLine::Learnt(Share { leader: KEY, epoch: Slot(50) }),
         ];
         writer.run(KeeperTask::Replace(lines[..5].to_vec())).unwrap();
         writer.run(KeeperTask::Append(lines[5..].to_vec())).unwrap();
@@ -307,9 +361,29 @@ mod tests {
         );
         let lines =
             vec![KeptLine::Forgotten(Slot(3)), KeptLine::Barred(page(true), Slot(4)), booked(5)];
-        assert_eq!(judge(Some(text.as_bytes()), None), (lines, None));
+        assert_eq!(judge(Some(text.as_bytes()), None), (lines, Some(Doubt::New)));
         let damaged = text.replacen("booked", "cooked", 1);
         assert_eq!(judge(Some(damaged.as_bytes()), None), (Vec::new(), Some(Doubt::Damaged)));
+    }
+
+    // Bug 3665.
+    #[test]
+    fn a_file_keeps_its_heading_through_release_0_3_0_but_a_backup_from_that_time_is_in_doubt() {
+        let dir = tempfile::tempdir().unwrap();
+        let (first, lines) = written(dir.path());
+        let path = first.path.clone();
+        drop(first);
+        let is_kept =
+            |it: &&str| ["forgotten", "barred", "booked"].iter().any(|word| it.starts_with(word));
+        let whole = fs::read_to_string(&path).unwrap();
+        let old = String::from_iter(whole.split_inclusive('\n').filter(is_kept));
+        fs::write(&path, &old).unwrap();
+        let expected = [lines[0], lines[3], booked(5), booked(6), lines[1]];
+        assert_eq!(read(dir.path()), expected);
+
+        writer(dir.path()).run(KeeperTask::Replace(lines)).unwrap();
+        fs::write(&path, old).unwrap();
+        assert_eq!(read(dir.path()).last(), Some(&KeptLine::Found(Doubt::Lost)));
     }
 
     #[test]

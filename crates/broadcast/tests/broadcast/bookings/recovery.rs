@@ -3,12 +3,14 @@
 use kestrel_broadcast::booking::BookingFault::Refused;
 use kestrel_broadcast::booking::file::{Doubt, KeptLine, PageName};
 use kestrel_broadcast::leader::errors::PublishError::NotBooked;
+use kestrel_link::cluster::ValidatorFile;
+use kestrel_link::io::counters::Counter;
 use kestrel_link::time::{Time, WallOffset};
 use kestrel_link::wire::keeping::{Keeping, Roll};
 use kestrel_link::wire::message::Message;
 use kestrel_shred::Slot;
 
-use super::{by_consensus, on_clock, started};
+use super::{by_consensus, epoch, on_clock, started};
 use crate::net::transports::{AMPLE, Net, key};
 
 /// The ways in which a keeper loses its file, and knows it or is told.
@@ -27,9 +29,14 @@ trait Faults {
     fn signs(&mut self, node: usize, slot: u64) -> bool;
     fn doubt(&self, node: usize) -> Option<Doubt>;
     fn stop_cleanly_and_start(&mut self);
+    fn add_later_epoch(&mut self, node: usize, others: &[usize]);
 }
 
 impl Faults for Net {
+    fn add_later_epoch(&mut self, node: usize, others: &[usize]) {
+        self.nodes[node].core.add_epoch(self.now, epoch(50, 999, others)).unwrap();
+    }
+
     fn cut_off(&mut self, nodes: &[usize]) {
         self.nodes.iter_mut().enumerate().for_each(|(at, it)| it.side = nodes.contains(&at).into());
     }
@@ -136,6 +143,104 @@ fn a_file_that_comes_back_after_another_has_taken_its_place_is_in_doubt() {
     assert!((0..8).all(|_| !net.signs(0, 5)));
 }
 
+// Bug 3660.
+#[test]
+fn a_keeper_with_most_of_the_stake_does_not_pass_for_new_on_its_own_word() {
+    for (stakes, away) in [(&[5, 85, 5, 5][..], &[][..]), (&[30, 70], &[0])] {
+        let mut net = started(by_consensus(stakes.to_vec()));
+        assert!(net.signs(0, 5));
+        net.cut_off(away);
+        net.restart_with(1, Vec::clear);
+        net.run(5000);
+        net.cut_off(&[]);
+        net.restart(0, 0);
+        assert!((0..8).all(|_| !net.signs(0, 5)));
+        assert!(net.signs(0, 6));
+    }
+}
+
+// Bug 3666.
+#[test]
+fn a_keeper_without_its_file_recovers_from_a_small_leader() {
+    for stakes in [[18, 55, 27], [3, 66, 31]] {
+        let mut net = started(by_consensus(stakes));
+        net.cut_off(&[2]);
+        assert!(net.signs(0, 5));
+        net.restart_with(1, Vec::clear);
+        net.run(6000);
+        assert!(net.signs(0, 6));
+    }
+}
+
+// Bug 3662.
+#[test]
+fn a_keeper_gives_no_answer_before_its_peers_could_tell_of_a_later_file() {
+    let mut net = started(by_consensus([1; 4]));
+    let first_file = net.nodes[1].kept.clone();
+    net.restart_with(1, Vec::clear);
+    net.run(5000);
+    net.cut_off(&[3]);
+    assert!(net.signs(0, 5));
+    net.cut_off(&[2, 3]);
+    net.nodes[1].kept = first_file;
+    net.restart_with(0, Vec::clear);
+    net.restart(1, 1);
+    net.nodes[0].core.expect_slot(net.now, Slot(5)).unwrap();
+    net.run(200);
+    net.cut_off(&[]);
+    assert!((0..8).all(|_| !net.signs(0, 5)));
+    assert!(net.signs(0, 6));
+}
+
+// Bug 3663.
+#[test]
+fn a_keeper_that_is_given_an_epoch_after_its_recovery_learns_that_epochs_bookings_too() {
+    let mut net = started(ValidatorFile { last_slot: Some(Slot(49)), ..by_consensus([1; 4]) });
+    (0..4).for_each(|node| net.add_later_epoch(node, &[1, 2, 3]));
+    net.cut_off(&[3]);
+    assert!(net.signs(0, 100));
+    net.cut_off(&[]);
+    net.nodes[1].kept.clear();
+    (0..4).for_each(|node| net.restart(node, node));
+    net.run(1000);
+    [0, 2, 3].into_iter().for_each(|node| net.add_later_epoch(node, &[1, 2, 3]));
+    net.run(5000);
+    net.add_later_epoch(1, &[1, 2, 3]);
+    assert!((0..8).all(|_| !net.signs(0, 100)));
+    assert!(net.signs(0, 101));
+}
+
+// Bug 3664.
+#[test]
+fn what_a_keeper_has_learnt_outlasts_a_restart_although_a_coming_epoch_keeps_it_in_doubt() {
+    let mut net = started(ValidatorFile { last_slot: Some(Slot(49)), ..by_consensus([1; 2]) });
+    net.add_later_epoch(0, &[1, 2, 3]);
+    for node in [1, 0] {
+        net.restart_with(node, LOSSES[2]);
+        net.add_later_epoch(node, &[1, 2, 3]);
+        net.run(8000);
+    }
+    assert!(net.signs(0, 5));
+    for node in [1, 0] {
+        net.restart(node, node);
+        net.add_later_epoch(node, &[1, 2, 3]);
+    }
+    assert_eq!([5, 6].map(|slot| net.signs(0, slot)), [false, true]);
+}
+
+// Bug 3668.
+#[test]
+fn on_the_clock_a_keeper_that_has_started_books_only_once_two_thirds_have_told_the_time() {
+    let mut net = started(on_clock([1; 4]));
+    net.cut_off(&[2, 3]);
+    net.restart(1, 1);
+    net.run(5000);
+    assert_eq!(net.count(1, Counter::BookingsKept), 0);
+    net.cut_off(&[3]);
+    net.run_to_slot(24);
+    assert!(net.signs(0, 24));
+}
+
 #[test]
 fn a_keeper_is_in_doubt_in_a_new_term_since_another_host_may_have_kept_meanwhile() {
     let mut net = started(by_consensus([1; 4]));
@@ -233,6 +338,24 @@ fn the_next_process_signs_what_a_clean_stop_has_left_unused_and_nothing_that_was
     (1..4).for_each(|node| net.restart(node, node));
     net.cut_off(&[2]);
     assert!(net.signs(0, 7));
+}
+
+// Bug 3670.
+#[test]
+fn a_keeper_that_missed_a_release_and_then_recovers_can_still_free_the_slot() {
+    let mut net = started(by_consensus([1; 4]));
+    net.nodes[0].core.expect_slot(net.now, Slot(5)).unwrap();
+    net.run(500);
+    net.cut_off(&[1]);
+    net.stop_cleanly_and_start();
+    net.nodes[0].core.expect_slot(net.now, Slot(5)).unwrap();
+    net.run(500);
+    net.cut_off(&[]);
+    net.restart_with(1, |file| file.push(KeptLine::Found(Doubt::Lost)));
+    net.run(5000);
+    net.cut_off(&[3]);
+    net.stop_cleanly_and_start();
+    assert!(net.signs(0, 5));
 }
 
 #[test]
