@@ -8,7 +8,7 @@ use std::sync::{Arc, Weak};
 use std::{fmt, io, thread};
 
 use crossbeam_channel::{Receiver, Sender};
-use kestrel_protocol::SignerFault;
+use kestrel_protocol::{Cluster, SignerFault};
 use kestrel_shred::{PublicKey, SecretKey, SignRequest, Signature, Slot, VerifiedHeader};
 
 use crate::client::mailbox::Mailer;
@@ -142,15 +142,28 @@ pub(crate) struct Signing {
     pub(crate) tenure: Tenure,
     /// Why nothing more is signed in this term.
     pub(crate) stopped_by: Option<SignerFault>,
-    /// Where another process has answered with this key, unless bookings have guarded the key since.
-    pub(crate) twin: Option<SocketAddr>,
-    /// Whether a known epoch without bookings has run since. Until then, only a refused block tells of the twin.
+    pub(crate) twin: Option<Twin>,
+    /// Whether the twin bars the running slot, of a known epoch. Otherwise only a refused block tells of it.
     pub(crate) is_twin_unguarded: bool,
     signer: Arc<dyn Signer>,
     queue: Sender<PendingSignature>,
     report: Report,
     /// An entry for each block that waits for a signature.
     blocks: BTreeMap<Slot, Arc<()>>,
+}
+
+/// Another process that has answered with this key, in the same term.
+#[derive(Clone, Copy)]
+pub(crate) struct Twin {
+    pub(crate) address: SocketAddr,
+    /// The first slot with bookings that has run since it last answered. It bars the earlier slots that have none.
+    pub(crate) bars_before: Option<Slot>,
+}
+
+impl Twin {
+    pub(crate) fn bars(self, cluster: &Cluster, key: &PublicKey, slot: Slot) -> bool {
+        !cluster.books(slot, key) && self.bars_before.is_none_or(|end| slot < end)
+    }
 }
 
 pub(crate) fn twin_fault(address: SocketAddr) -> SignerFault {
@@ -182,7 +195,7 @@ impl Signing {
     /// Why nothing is signed, as the status tells it.
     pub(crate) fn fault(&self) -> Option<SignerFault> {
         let twin = self.twin.filter(|_| self.is_twin_unguarded);
-        self.stopped_by.clone().or_else(|| twin.map(twin_fault))
+        self.stopped_by.clone().or_else(|| twin.map(|it| twin_fault(it.address)))
     }
 
     pub(crate) fn forget_twin(&mut self) {
@@ -198,8 +211,16 @@ impl Signing {
     }
 
     /// Returns the signature, if the signer gives it at once. Otherwise the answer is reported later.
-    pub(crate) fn request(&mut self, request: SignRequest) -> Option<VerifiedHeader> {
-        if let Some(fault) = self.stopped_by.clone().or_else(|| self.twin.map(twin_fault)) {
+    pub(crate) fn request(
+        &mut self,
+        cluster: &Cluster,
+        request: SignRequest,
+    ) -> Option<VerifiedHeader> {
+        let slot = cluster.lanes().slot_of(request.header.slot);
+        let twin = self.twin.filter(|it| it.bars(cluster, &self.tenure.host.validator.key, slot));
+        if let Some(fault) =
+            self.stopped_by.clone().or_else(|| twin.map(|it| twin_fault(it.address)))
+        {
             (self.report)(Answer { request, result: Err(fault) });
             return None;
         }

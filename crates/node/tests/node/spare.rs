@@ -539,6 +539,37 @@ fn two_nodes_with_one_key_that_books_warn_of_each_other_and_the_one_that_is_left
     });
 }
 
+// Bug 3622.
+#[test]
+fn a_twin_still_bars_a_slot_without_bookings_once_an_epoch_with_them_runs() {
+    run(async {
+        let mut rig = Rig::until(9, 2);
+        rig.keys.extend([generate_key(), generate_key()]);
+        rig.file.schedule = ScheduleKind::Consensus;
+        let mut epoch = rig.epoch(10, 0);
+        epoch.validators[0].books_slots = true;
+        let (old, peer) = (start(config(&rig, 0)).await?, start(config(&rig, 1)).await?);
+        old.allow_signing_from(Slot(0)).await?;
+        let hosts = Hosts { spare: peer.clone(), rig, old, peer };
+        let (old, _copy) = (&hosts.old, hosts.copy(true).await?);
+        old.add_epoch(epoch).await?;
+        old.open_slot(Slot(1), old.key()).await?;
+        while old.status().await?.signer_fault.is_none() {
+            pause().await;
+        }
+        old.open_slot(Slot(9), old.key()).await?;
+        let mut publisher = old.begin_block(Slot(9), None).await?;
+        old.open_slot(Slot(10), old.key()).await?;
+        while old.status().await?.signer_fault.is_some() {
+            pause().await;
+        }
+        publisher.append("block").await?;
+        let refusal = publisher.sign().await.map(drop).unwrap_err();
+        assert!(refusal.to_string().contains("its key is in use twice"), "{refusal}");
+        Ok(())
+    });
+}
+
 // Bug 3361.
 #[test]
 fn a_twin_that_was_heard_before_the_epoch_came_stops_a_node_only_if_that_epoch_does_not_book() {
