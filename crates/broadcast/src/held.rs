@@ -94,6 +94,21 @@ impl Held {
             || self.blocks.range(lanes.first_place(slot)..).any(|(_, all)| !all.is_empty())
     }
 
+    /// The same, by the lane of `place` alone.
+    pub(crate) fn has_lane_reached(&self, place: Slot) -> bool {
+        let lanes = self.floors.lanes();
+        let mut later = self.blocks.range(place..).filter(|(_, all)| !all.is_empty());
+        self.is_forgotten(place) || later.any(|(&it, _)| lanes.lane_of(it) == lanes.lane_of(place))
+    }
+
+    /// The first true slot that the cluster is not known to have [reached](Self::has_reached).
+    pub(crate) fn first_unreached(&self) -> Slot {
+        let lanes = self.floors.lanes();
+        let last = self.blocks.iter().rfind(|(_, all)| !all.is_empty());
+        let after_blocks = last.map_or(Slot(0), |(&it, _)| lanes.slot_of(it).next());
+        after_blocks.max(lanes.slot_of(self.highest_floor()))
+    }
+
     /// Forgets the blocks below the floors, except in the slots that are still `recent`.
     pub(crate) fn sweep(&mut self, recent: impl Fn(Slot) -> bool) {
         self.blocks

@@ -102,7 +102,7 @@ impl Broadcast {
         {
             Err(PublishError::SpareWithoutBooking(slot))
         } else {
-            self.guard.check(env, slot, self.held.has_reached(slot))
+            self.guard.check(env, slot, &self.held)
         }
     }
 

@@ -127,6 +127,7 @@ impl Broadcast {
             // Under a wrong clock the node may have heard no blocks, and missed many.
             link.env.expect_blocks();
             link.out.clocks.forget_clocks();
+            self.guard.note_step(&self.held);
         }
         true
     }

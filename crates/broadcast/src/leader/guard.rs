@@ -15,6 +15,7 @@ use kestrel_link::schedule::guess::Reading;
 use kestrel_link::time::{Time, WallOffset, ms};
 use kestrel_shred::Slot;
 
+use crate::held::Held;
 use crate::leader::errors::PublishError;
 use crate::leader::led_slots::LedSlots;
 
@@ -56,12 +57,21 @@ pub(crate) struct SigningGuard {
     floor_guessed: Option<Moment>,
     /// When an epoch last showed a guess to be wrong, unless a floor has been given since.
     corrected: Option<Moment>,
+    /// The first slot that the cluster was not known to have reached when the wall clock last stepped.
+    unreached_at_step: Slot,
 }
 
 impl SigningGuard {
     pub(crate) fn new(env: &Env) -> Self {
         let (led, started) = (LedSlots::default(), Moment::new(env, env.started));
-        Self { floor: None, led, started, floor_guessed: None, corrected: None }
+        Self {
+            floor: None,
+            led,
+            started,
+            floor_guessed: None,
+            corrected: None,
+            unreached_at_step: Slot(0),
+        }
     }
 
     pub(crate) fn raise_floor(&mut self, env: &Env, lowest: Slot) {
@@ -77,27 +87,39 @@ impl SigningGuard {
         self.corrected = Some(Moment::new(env, env.now));
     }
 
+    /// Notes that the wall clock has stepped.
+    pub(crate) fn note_step(&mut self, held: &Held) {
+        self.unreached_at_step = held.first_unreached();
+    }
+
+    /// Whether the cluster has reached `place`, and more than a right clock would explain. Other lanes reach each slot while
+    /// it runs. So their blocks count only if they came before the step, or are ahead of the clock.
+    fn is_passed(&self, env: &Env, place: Slot, held: &Held) -> bool {
+        let unlive = env.cluster.clock().latest_live(env.now).map_or(Slot(0), Slot::next);
+        env.lanes().slot_of(place) < self.unreached_at_step
+            || held.has_lane_reached(place)
+            || held.first_unreached() > unlive
+    }
+
     /// The floor, or the first slot after a guess that it may have been read off.
     pub(crate) fn lowest(&self, env: &Env) -> Option<Slot> {
         let after_guess = self.floor_guessed.map(|it| env.cluster.clock().next_after(it.at));
         Some(self.floor?.max(after_guess.unwrap_or_default()))
     }
 
-    /// Fails if this process or an earlier one may have signed `place`, which the cluster may be known to `have_reached`.
-    pub(crate) fn check(
-        &self,
-        env: &Env,
-        place: Slot,
-        have_reached: bool,
-    ) -> Result<(), PublishError> {
+    /// Fails if this process or an earlier one may have signed `place`.
+    pub(crate) fn check(&self, env: &Env, place: Slot, held: &Held) -> Result<(), PublishError> {
         let slot = env.lanes().slot_of(place);
         if self.led.contains(place) {
             return Err(PublishError::AlreadySigned(place));
-        } else if self.started.has_come_round(env, slot, have_reached) {
+        } else if self.started.has_come_round(env, slot, held.has_reached(place)) {
             return Err(PublishError::BeforeStart(place));
         }
         let mut floor = self.lowest(env).ok_or(PublishError::NoSigningFloor)?;
-        if self.floor_guessed.is_some_and(|it| it.has_come_round(env, slot, have_reached)) {
+        if self
+            .floor_guessed
+            .is_some_and(|it| it.has_come_round(env, slot, self.is_passed(env, place, held)))
+        {
             floor = floor.max(slot.next());
         }
         let lowest = match (env.schedule().kind(), self.led.ranges().last()) {
