@@ -15,6 +15,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
+use kestrel_link::cluster::MIN_SLOT_MS;
 use kestrel_link::io::env::Env;
 use kestrel_link::schedule::Schedule;
 use kestrel_link::time::{CLOCK_TOLERANCE, SlotClock, Time, ms};
@@ -81,6 +82,8 @@ pub struct Deadlines {
     /// When the latest step was noticed, if it has left the wall clock ahead of `clock`. Whatever was due
     /// by then is due by both.
     ahead_at: Option<Time>,
+    /// Every slot that falls due from this time on is reported. It is the start of the process, or the last long step forward.
+    owed_from: Time,
     lanes: PerLane<Progress>,
     /// The earliest `next` of any lane.
     next: Slot,
@@ -121,6 +124,7 @@ impl Deadlines {
             latest_broadcast: None,
             stepped: None,
             ahead_at: None,
+            owed_from: env.started,
             next: earliest(&progress),
             lanes: progress,
             opened: VecDeque::new(),
@@ -205,7 +209,10 @@ impl Deadlines {
         let passed = self.opened.iter().filter(|&&(_, slot)| is_reached(slot) && slot != root);
         passed.for_each(|&(_, slot)| self.report(out, forks, slot));
         self.opened.retain(|&(_, slot)| !is_reached(slot));
-        self.report_latest(out, forks, lane, self.lanes[lane].next..end);
+        // Slots that wait for their epoch, or behind others that did, can be as many as the shortest slots that fit the time.
+        let waited = if self.stepped.is_some() { Duration::ZERO } else { env.now - self.owed_from };
+        let owed = waited.as_millis() as u64 / u64::from(MIN_SLOT_MS);
+        self.report_latest(out, forks, lane, self.lanes[lane].next..end, owed);
         self.lanes[lane].next = self.lanes[lane].next.max(end);
         self.next = earliest(&self.lanes);
     }
@@ -213,13 +220,20 @@ impl Deadlines {
     /// Reports the slots before `root` that a step jumped over.
     fn report_jumped(&mut self, out: &mut Actions, forks: &Forks, lane: Lane, root: Slot) {
         let Range { start, end } = self.lanes[lane].jumped;
-        self.report_latest(out, forks, lane, start..end.min(root));
+        self.report_latest(out, forks, lane, start..end.min(root), 0);
         self.lanes[lane].jumped.start = start.max(root);
     }
 
-    /// Reports these true slots of a lane; the latest, if they are so many as only a wrong clock makes them.
-    fn report_latest(&self, out: &mut Actions, forks: &Forks, lane: Lane, slots: Range<Slot>) {
-        let first = slots.start.0.max(slots.end.0.saturating_sub(REPORTS_PER_TICK as u64));
+    /// Reports these true slots of a lane; the latest, if a step or the start has made them far more than can be `owed`.
+    fn report_latest(
+        &self,
+        out: &mut Actions,
+        forks: &Forks,
+        lane: Lane,
+        slots: Range<Slot>,
+        owed: u64,
+    ) {
+        let first = slots.start.0.max(slots.end.0.saturating_sub(owed + REPORTS_PER_TICK as u64));
         for slot in first..slots.end.0 {
             self.report(out, forks, forks.lanes().place(Slot(slot), lane));
         }
@@ -247,15 +261,15 @@ impl Deadlines {
         env.schedule().with_clock(env.cluster.clock().with_wall_offset(self.clock.wall))
     }
 
-    /// Takes the slot times of a new epoch. If that has come late, the reports that have waited for it are made. The older
-    /// ones wait for the root, as after a step.
+    /// Takes the slot times of a new epoch. If that has come late, the reports that have waited for it are made. Those
+    /// that the start or a step has skipped wait for the root.
     pub fn follow_slot_times(&mut self, env: &Env, out: &mut Actions, forks: &Forks) {
         let clock = self.schedule(env).latest();
         let before = std::mem::replace(&mut self.clock, clock).first_undue(env.now);
         if self.clock.first_undue(env.now) == before || env.schedule().is_opened_by_client() {
             return;
         }
-        let resume_at = self.clock.first_undue(env.started.max(env.now - CONFIRMED_LOOKBACK));
+        let resume_at = self.clock.first_undue(self.owed_from);
         self.settled.extend(forks.iter().map(|(info, _)| info.block.slot));
         for lane in env.lanes().iter() {
             self.lanes[lane].resume(Slot(u64::MAX), resume_at);
@@ -306,6 +320,7 @@ impl Deadlines {
         let step = env.cluster.clock().wall.distance(self.clock.wall);
         if self.ahead_at.is_some() && step > CONFIRMED_LOOKBACK {
             waiting_since = waiting_since.max(env.now - CONFIRMED_LOOKBACK);
+            self.owed_from = self.owed_from.max(env.now - CONFIRMED_LOOKBACK);
         }
         let before = std::mem::replace(&mut self.clock, env.schedule().latest());
         let after_step = self.clock.slot_at(stepped.start).unwrap_or_default();

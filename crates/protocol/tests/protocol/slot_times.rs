@@ -302,6 +302,34 @@ fn a_floor_that_may_have_been_read_off_a_guess_bars_the_slots_that_had_begun() {
     }
 }
 
+// Bug 3620.
+#[test]
+fn another_lanes_block_bars_no_slot_after_a_floor_under_a_fast_clock() {
+    let lanes = Lanes::new(2).unwrap();
+    let mut net = Net::new(ValidatorFile { lanes, ..first_epoch() });
+    let [other, own] = [10, 11].map(Slot);
+    let node = net.cluster.leader(own).get();
+    net.run_until(at(1000));
+    net.set_clock(node, 3_600_000);
+    net.with(node, |it, _| it.allow_signing_from(Slot(3)));
+    net.set_clock(node, 0);
+    let block = publish(&mut net, other, None, 1000);
+    net.run(150);
+    assert!(net.nodes[node].completed(block).is_some());
+    assert_eq!(net.with(node, |it, now| it.begin_block(now, own, None)), Ok(()));
+}
+
+// Bug 3621.
+#[test]
+fn every_slot_that_has_waited_for_its_epoch_is_reported() {
+    let mut net = alone();
+    net.run_until(at(100_000));
+    add_alone(&mut net, epoch(10, FAR, 10, 4000));
+    net.run(100);
+    let reported = missing(&net, 0).into_iter().map(|it| it.0);
+    assert!(reported.take(9000).eq(0..9000));
+}
+
 // Bug 3351.
 #[test]
 fn a_root_is_refused_as_future_only_if_no_epoch_could_have_let_its_slot_begin() {
