@@ -42,6 +42,8 @@ With one fix taken out at a time, the first 24 such seeds fail as follows.
 | 3205 | 1 | tells a wrong slot or slot time |
 | 3353 | none, and 4 of the next 120 | gives a slot no verdict |
 
+The model lets a floor bar begun slots only if the node may have lacked the running epoch during that call, or during an epoch's call since the last floor. A slot that began without its epoch is owed a verdict at its usual time, or 400 ms after the epoch or the root comes, or 3 s after a later epoch begins.
+
 It has no transports, bookings or command line, so it cannot find 3208, 3358 or 3361. A clock is wrong for one turn only, since a longer fault would need excuses in most of the model.
 
 A floor that a client reads off a guess is still a false floor. The bar covers it only if the node's clock was right then.

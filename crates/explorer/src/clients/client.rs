@@ -10,6 +10,7 @@ use kestrel_node::{BlockReader, Error, Node};
 use kestrel_protocol::{EpochSpec, OpenError, Time, WallOffset};
 use kestrel_shred::{BlockId, BlockRef, Lane, Slot};
 
+use crate::model::guesses::Guesses;
 use crate::model::ledger::{Ledger, Version};
 use crate::model::node::NodeModel;
 use crate::model::places::InLane;
@@ -135,7 +136,11 @@ impl Client {
 
     /// Makes a call that the node may take under a wrong clock. It does so only if it has no other call and no
     /// block of its own in hand, so that every promise still holds.
-    async fn at_any_clock<T>(&self, call: impl Future<Output = T>) -> T {
+    async fn at_any_clock<T>(
+        &self,
+        note: fn(&mut Guesses, bool),
+        call: impl Future<Output = T>,
+    ) -> T {
         let (world, mut call) = (&self.world, pin!(call));
         let is_idle = || {
             let machine = world.nodes[self.me].machine.borrow();
@@ -148,9 +153,19 @@ impl Client {
                 return answer;
             }
             let off_ms = world.pick([-3_600_000, -10_000, 10_000, 3_600_000]).unwrap();
-            world.turn_with_wrong_clock(self.me, WallOffset::from_ms(off_ms));
+            let wall = WallOffset::from_ms(off_ms);
+            self.note_guesses(wall.to_wall(world.now()), note);
+            world.turn_with_wrong_clock(self.me, wall);
         }
         call.await
+    }
+
+    /// Tells `note` whether the node may lack the epoch that runs at `time`.
+    fn note_guesses(&self, time: Time, note: fn(&mut Guesses, bool)) {
+        self.world.nodes[self.me].note(|model| {
+            let lacks = model.lacks_epoch_at(&self.world.plan, time);
+            note(&mut model.running.guesses, lacks);
+        });
     }
 
     pub async fn open_slot(&self, slot: Slot, leader: usize) {
@@ -180,6 +195,7 @@ impl Client {
 
     pub async fn add_epoch(&self, epoch: usize) {
         self.world.nodes[self.me].note(|model| _ = model.stored.epochs_asked.insert(epoch));
+        self.note_guesses(self.world.now(), Guesses::note_epoch);
         let spec = &self.world.plan.epochs[epoch];
         if self.world.plan.is_extended[epoch] {
             let call =
@@ -189,8 +205,9 @@ impl Client {
                 self.check_whole(|model, now| model.check_epoch(now, epoch, &answer));
             }
         }
-        let call = self.at_any_clock(self.node.add_epoch(spec.clone()));
+        let call = self.at_any_clock(Guesses::note_epoch, self.node.add_epoch(spec.clone()));
         let answer = self.call(format!("add_epoch {epoch}"), call).await;
+        self.note_guesses(self.world.now(), Guesses::note_epoch);
         self.check_whole(|model, now| model.check_epoch(now, epoch, &answer));
     }
 
@@ -199,10 +216,12 @@ impl Client {
         self.world.nodes[self.me].note(|model| {
             model.stored.floor_asked = model.stored.floor_asked.max(Some(floor));
             model.running.is_floor_asked = true;
-            model.running.floors_pending += 1;
         });
-        let call = self.at_any_clock(self.node.allow_signing_from(self.slot_of(floor)));
+        self.note_guesses(self.world.now(), Guesses::ask_floor);
+        let call = self
+            .at_any_clock(Guesses::note_floors, self.node.allow_signing_from(self.slot_of(floor)));
         let answer = self.call(format!("allow_signing_from {floor}"), call).await;
+        self.note_guesses(self.world.now(), Guesses::note_floors);
         self.check_whole(|model, now| model.check_floor(now, floor, &answer));
         answer.is_ok()
     }

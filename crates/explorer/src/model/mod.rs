@@ -11,6 +11,7 @@ pub mod calls;
 pub mod cuts;
 pub mod events;
 mod forgetting;
+pub mod guesses;
 pub mod ledger;
 pub mod node;
 pub mod places;

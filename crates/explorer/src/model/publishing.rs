@@ -89,7 +89,7 @@ impl NodeModel {
             PublishError::NoSigningFloor => !attempt.has_floor,
             PublishError::BelowSigningFloor { lowest, .. } => {
                 let is_asked = Some(*lowest) <= attempt.floor_asked.max(self.stored.floor_asked);
-                slot < *lowest && (is_asked || self.may_have_guessed_floor_in(plan, now, slot))
+                slot < *lowest && (is_asked || self.may_have_guessed_up_to(plan, now, *lowest))
             }
             PublishError::NoEpoch(_) => !attempt.had_epoch,
             PublishError::AlreadySigned(_) => self.attempts[&slot] > 1 || self.may_bar_gap(slot),
@@ -113,13 +113,12 @@ impl NodeModel {
         }
     }
 
-    /// Whether `slot` had begun when a floor was given, at a time by the node's clock that the validator file does not govern (S3).
-    fn may_have_guessed_floor_in(&self, plan: &Plan, now: Time, slot: Slot) -> bool {
-        let later = plan.epochs.get(1).map(|it| plan.lanes.first_place(it.first_slot));
-        // A paused node takes a call long after it was made.
-        let given_by = if self.running.floors_pending > 0 { now } else { self.running.floor_at };
-        let has_begun = |place| plan.is_clock() && plan.slot_start(place) <= given_by;
-        has_begun(slot) && (later.is_some_and(has_begun) || self.running.has_been_ahead)
+    /// Whether every slot before `lowest` had begun when a floor was given that may have been read off a guess (S3).
+    fn may_have_guessed_up_to(&self, plan: &Plan, now: Time, lowest: Slot) -> bool {
+        self.running
+            .guesses
+            .given_by(now)
+            .is_some_and(|at| plan.slot_start(Slot(lowest.0 - 1)) <= at)
     }
 
     /// The most ranges of signed slots that can begin above the root. A full record gives up the gaps
