@@ -29,6 +29,12 @@ use crate::io::storage::Recovered;
 /// After a long pause, the overdue slots are reported this many at a time.
 const REPORTS_PER_TICK: usize = 1024;
 
+/// The reports that have waited for an epoch may be more than a subscriber's queue holds. So after the first tick's
+/// they are made this many at a time, with this rest between. That is at least twice as fast as slots can end.
+const BACKLOG_BATCH: usize = 256;
+const BACKLOG_REST: Duration = ms(100);
+const FEWEST_BACKLOG_SLOTS: usize = 2 * BACKLOG_REST.as_millis() as usize / MIN_SLOT_MS as usize;
+
 /// The most opened slots whose reports wait for a start. Beyond this the earliest is dropped.
 const MAX_WITHHELD: usize = 1 << 16;
 
@@ -84,6 +90,8 @@ pub struct Deadlines {
     ahead_at: Option<Time>,
     /// Every slot that falls due from this time on is reported. It is the start of the process, or the last long step forward.
     owed_from: Time,
+    /// When the next batch is due, while reports that have waited for an epoch are left.
+    backlog_at: Option<Time>,
     lanes: PerLane<Progress>,
     /// The earliest `next` of any lane.
     next: Slot,
@@ -125,6 +133,7 @@ impl Deadlines {
             stepped: None,
             ahead_at: None,
             owed_from: env.started,
+            backlog_at: None,
             next: earliest(&progress),
             lanes: progress,
             opened: VecDeque::new(),
@@ -276,6 +285,7 @@ impl Deadlines {
         }
         self.next = earliest(&self.lanes);
         self.tick(env, out, forks);
+        self.backlog_at = (env.now >= self.report_at()).then_some(env.now + BACKLOG_REST);
     }
 
     /// Notes that the wall clock has stepped since the node `last_ran`. A small step, or one that
@@ -377,7 +387,7 @@ impl Deadlines {
 
     pub fn wake_at(&self) -> Time {
         let opened = self.opened.front().map_or(Time::NEVER, |&(due, _)| due);
-        self.report_at().min(self.adopt_at()).min(opened)
+        self.report_at().max(self.backlog_at.unwrap_or_default()).min(self.adopt_at()).min(opened)
     }
 
     pub fn tick(&mut self, env: &Env, out: &mut Actions, forks: &Forks) {
@@ -386,7 +396,13 @@ impl Deadlines {
             // A node that was paused at that time still owes the reports that have fallen due since.
             self.adopt_wall_clock(env, out, forks, UNCONFIRMED_LOOKBACK + (now - self.adopt_at()));
         }
-        for _ in 0..REPORTS_PER_TICK / env.lanes().count() {
+        let is_batch = self.backlog_at.take_if(|at| *at <= now).is_some();
+        let slots = match self.backlog_at {
+            Some(_) => 0,
+            None if is_batch => (BACKLOG_BATCH / env.lanes().count()).max(FEWEST_BACKLOG_SLOTS),
+            None => REPORTS_PER_TICK / env.lanes().count(),
+        };
+        for _ in 0..slots {
             if now < self.report_at() {
                 break;
             }
@@ -397,6 +413,9 @@ impl Deadlines {
                 }
             }
             self.next = self.next.next();
+        }
+        if is_batch && now >= self.report_at() {
+            self.backlog_at = Some(now + BACKLOG_REST);
         }
         while let Some((_, slot)) = self.opened.pop_front_if(|(due, _)| *due <= now) {
             if forks[slot].awaited_start().is_none_or(|start| slot >= start.slot) {

@@ -326,6 +326,8 @@ fn every_slot_that_has_waited_for_its_epoch_is_reported() {
     net.run_until(at(100_000));
     add_alone(&mut net, epoch(10, FAR, 10, 4000));
     net.run(100);
+    assert!(missing(&net, 0).len() < 2000, "a subscriber cannot take them all at once");
+    net.run(4000);
     let reported = missing(&net, 0).into_iter().map(|it| it.0);
     assert!(reported.take(9000).eq(0..9000));
 }
