@@ -357,6 +357,44 @@ fn a_flood_with_false_times_from_members_without_stake_hides_no_limit() {
     assert!(finds_its_limit(Rig { are_hiders_unstaked: true, ..Rig::default() }, 5, false));
 }
 
+// Bug 3681.
+#[test]
+fn members_without_stake_do_not_silence_the_only_peer_that_has_some() {
+    let mut flows = Flows::outward();
+    let mut read = |period: u32| {
+        let (now, count) = (Time(0) + PERIOD * period, 100 * period);
+        let sample = Sample {
+            sent: count,
+            handled: count,
+            known: count,
+            lag: 0,
+            lag_back: None,
+            process: 0,
+        };
+        (0..4).for_each(|peer| flows.note(now, ValidatorIndex(peer), sample));
+        flows.read(now, (1, 0.0), |peer| if peer.0 == 0 { 0.1 } else { 0.0 })
+    };
+    assert!((1..=5).map(&mut read).last().flatten().is_some());
+}
+
+// Bug 3682.
+#[test]
+fn a_grant_for_a_full_way_out_stays_under_a_light_load_although_the_node_was_held_up() {
+    let (mut rig, calm) = (Rig::default(), World { is_outward: true, ..CALM });
+    let mut run = |offered_mbit, periods, is_held_up: bool| {
+        let period = |_| {
+            // What it receives does not follow what it sends.
+            rig.law.traffic.received += 10_000;
+            is_held_up.then(|| rig.law.note_held_up(rig.now));
+            rig.period(World { offered_mbit, is_heeded: false, buffer: 0.3, ..calm })
+        };
+        (0..periods).map(period).last().flatten()
+    };
+    run(40.0, 20, false);
+    assert!(run(300.0, 30, true).is_some());
+    assert!(run(5.0, 10, true).is_some() && run(5.0, 50, false).is_some());
+}
+
 // Bug 3101. The slew is the most that chrony makes by default.
 #[test]
 fn a_slewed_clock_is_no_limit_and_hides_none() {
