@@ -16,7 +16,8 @@ use crate::view::View;
 /// The room for the packets that have just come, each of the usual size. It takes 17 MB.
 const ROOM_FOR_PACKETS: usize = 8192;
 
-/// An opening sets free all the packets that have waited for it, which may be this many. Each shard has room for twice its part.
+/// An opening sets free all the packets that have waited for it, which may be this many. Their senders choose their
+/// shards, so each has room for all of them, or for twice its part if that is more.
 const MOST_SET_FREE: usize = 131_072;
 
 /// So many other orders take 20 MB.
@@ -38,7 +39,7 @@ impl Backlog {
     /// That of one of `width` shards.
     pub fn new(width: Width) -> Self {
         let (link, view, queue, packets, set_free, orders, dropped) = Default::default();
-        let room_for_set_free = 2 * MOST_SET_FREE / width.get();
+        let room_for_set_free = MOST_SET_FREE.max(2 * MOST_SET_FREE / width.get());
         Self { link, view, queue, packets, set_free, room_for_set_free, orders, dropped }
     }
 

@@ -249,7 +249,10 @@ fn every_kind_of_packet_that_waits_for_a_shard_takes_of_one_room_by_its_length()
     let jumbos = kept(&|| Delivery::Datagram(vec![0; GREATEST_SIZE])).0;
     assert!((1000..=8192 * MAX_DATAGRAM_BYTES / GREATEST_SIZE).contains(&jumbos), "{jumbos}");
     let set_free = handover(&rig, false);
-    assert_eq!(kept(&|| Delivery::Order(Order::Handle(set_free.clone()))), (16_384, 0));
+    // Bug 3602. All that can wait for an opening may be of one shard.
+    let mut backlog = Backlog::new(Width::MAX);
+    (0..140_000).for_each(|_| backlog.push(Delivery::Order(Order::Handle(set_free.clone()))));
+    assert_eq!((backlog.take().len(), backlog.take_dropped()), (131_072, 0));
 }
 
 // Bug 3482.

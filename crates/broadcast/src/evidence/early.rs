@@ -42,7 +42,7 @@ impl Early {
         let of_slot = [&self.ends, &self.latest].map(|it| it.shreds.range(slot.clone()));
         let mut kept = of_slot.into_iter().flat_map(|it| it.take(SETS_SEARCHED));
         kept.find_map(|(_, (from, _, shred))| {
-            shred.signed_header().conflict(header).map(|_| (*from, shred))
+            shred.signed_header().conflict_with(header).map(|_| (*from, shred))
         })
     }
 

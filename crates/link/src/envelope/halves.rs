@@ -2,7 +2,7 @@
 //!
 //! Both halves are messages, so the head's tag covers them. The shred's own tag is in both, and pairs them.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::BufMut;
@@ -65,7 +65,8 @@ pub(super) fn cut(kind: u8, tag: u64, shred: &Body) -> Body {
 /// The waiting halves of one peer, by their tags.
 #[derive(Default)]
 struct Waiting {
-    halves: FxHashMap<u64, (u8, Box<[u8]>)>,
+    /// The peer chooses the tags, and could make them collide in a table with a known hash.
+    halves: BTreeMap<u64, (u8, Box<[u8]>)>,
     /// The oldest first. It keeps the tags of those that have been joined.
     order: VecDeque<(Time, u64)>,
 }
