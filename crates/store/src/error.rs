@@ -30,8 +30,8 @@ pub enum Error {
     Locked(PathBuf),
     /// A file that the store changes in place is another folder's too.
     #[error(
-        "{} has a second hard link, so writing it would change another copy of the data folder: \
-         remove that copy, or replace this folder with a true one (`cp -a`, and not `cp -al`)",
+        "{} has a second hard link or is a symbolic one, so writing it would change another copy of the data folder: \
+         remove that copy, or replace this folder with a true one (`cp -a`, and not `cp -al` or `cp -as`)",
         .0.display()
     )]
     HardLinked(PathBuf),

@@ -97,7 +97,7 @@ pub trait DiskFile: Send {
     /// Makes the contents durable. If this fails, the unsynced writes may be lost even if a later
     /// sync succeeds.
     fn sync(&self) -> io::Result<()>;
-    /// Whether the file has a second name, as a hard link gives it.
+    /// Whether the file has a second name, as a hard or a symbolic link gives it.
     fn is_shared(&self) -> io::Result<bool> {
         Ok(false)
     }

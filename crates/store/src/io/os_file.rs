@@ -29,9 +29,18 @@ pub fn open_file(dir: impl AsFd, path: &Path, access: Access) -> io::Result<Box<
         Access::Update => OFlags::CLOEXEC | OFlags::RDWR,
     };
     let open = |flags| retry_on_intr(|| openat(&dir, path, flags, NEW_FILE));
-    Ok(Box::new(match DIRECT.map(|direct| open(flags | direct)) {
-        None | Some(Err(Errno::INVAL)) => OsFile { file: open(flags)?.into(), cached: true },
-        Some(file) => OsFile { file: file?.into(), cached: false },
+    let open_as = |is_link: bool| -> Result<OsFile, Errno> {
+        let flags = if is_link { flags } else { flags | OFlags::NOFOLLOW };
+        Ok(match DIRECT.map(|direct| open(flags | direct)) {
+            None | Some(Err(Errno::INVAL)) => {
+                OsFile { file: open(flags)?.into(), cached: true, is_link }
+            }
+            Some(file) => OsFile { file: file?.into(), cached: false, is_link },
+        })
+    };
+    Ok(Box::new(match open_as(false) {
+        Err(Errno::LOOP) => open_as(true)?,
+        opened => opened?,
     }))
 }
 
@@ -49,6 +58,8 @@ struct OsFile {
     file: File,
     /// Whether writes go through the page cache.
     cached: bool,
+    /// Whether it was opened through a symbolic link.
+    is_link: bool,
 }
 
 impl OsFile {
@@ -106,7 +117,7 @@ impl DiskFile for OsFile {
     }
 
     fn is_shared(&self) -> io::Result<bool> {
-        Ok(self.file.metadata()?.nlink() > 1)
+        Ok(self.is_link || self.file.metadata()?.nlink() > 1)
     }
 
     fn is_uncached(&self) -> bool {
@@ -129,7 +140,7 @@ mod tests {
     // Bug 2034.
     #[test]
     fn a_transfer_that_direct_io_refuses_names_the_size_of_the_sectors() {
-        let file = OsFile { file: tempfile::tempfile().unwrap(), cached: false };
+        let file = OsFile { file: tempfile::tempfile().unwrap(), cached: false, is_link: false };
         // No ordinary disk has such sectors, but every file refuses this offset with the same code.
         let errors = [file.write_at(&[0], u64::MAX), file.read_at(&mut [0], u64::MAX)];
         assert!(errors.iter().all(|it| it.as_ref().unwrap_err().to_string().contains("sectors")));

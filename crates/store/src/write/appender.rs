@@ -149,6 +149,13 @@ impl Appender {
         })
     }
 
+    /// How many bytes the disk must give for the segment to reach offset `end`. It may have had them before a start.
+    pub fn lacks(&mut self, end: u64) -> u64 {
+        let mut had = self.allocated;
+        _ = self.with_file(|file| file.size().map(|size| had = had.max(size)));
+        end.saturating_sub(had)
+    }
+
     /// The part of the segment's space that should now be [written ahead](Self::write_ahead), if any.
     pub fn take_due_zeros(&mut self) -> Option<Range<u64>> {
         self.ahead.take_due(self.end.at.offset.into()..self.allocated)

@@ -142,6 +142,17 @@ fn only_its_owner_can_read_the_secret_of_a_new_folder() {
     assert_eq!(folder.path().join("identity").metadata().unwrap().mode() & 0o777, 0o600);
 }
 
+// Bug 3645.
+#[test]
+fn a_folder_whose_log_is_a_symbolic_link_is_not_opened() {
+    let (folder, other) = (folder_with(&chain(0..3, None, SET)), tempfile::tempdir().unwrap());
+    let (segment, moved) = (folder.path().join("segments/0000000000"), other.path().join("moved"));
+    fs::rename(&segment, &moved).unwrap();
+    std::os::unix::fs::symlink(&moved, &segment).unwrap();
+    let refusal = Store::open(folder.path(), CLUSTER).map(drop).unwrap_err();
+    assert!(refusal.to_string().contains("symbolic"), "{refusal}");
+}
+
 // Bug 3561.
 #[test]
 fn a_folder_that_shares_its_files_by_hard_links_is_neither_opened_nor_recovered() {

@@ -173,6 +173,26 @@ fn a_store_without_an_archive_sets_aside_what_a_file_system_needs_only_if_its_di
     assert!(reserve(8 << 30) < 1 << 20);
 }
 
+// Bug 3641.
+#[test]
+fn the_larger_reserve_leaves_most_of_the_free_room_to_the_blocks() {
+    let (mut frail, blocks) = (Frail::new(), chain(0..200, None, SET));
+    blocks[..199].chunks(1).for_each(|block| store_rooted(&mut frail.store, block));
+    for free in (8..=40).map(|it| it * used(&frail) / 200) {
+        let capacity = used(&frail) + free;
+        let used_with = |capacity| {
+            let disk = FrailDisk::new(frail.image());
+            disk.machine().capacity = capacity;
+            let (mut store, _) = try_open(&disk).unwrap();
+            store.expect_forgetting();
+            apply(&mut store, &[Write::Lead(Slot(500))]);
+            disk.machine().image.bytes_under(std::path::Path::new("/"))
+        };
+        let growth = used_with(Some(capacity)).saturating_sub(used_with(None));
+        assert!(growth <= free / 2, "the reserve has taken {growth} of {free} free bytes");
+    }
+}
+
 // Bug 1646.
 #[test]
 fn a_disk_that_is_too_full_to_give_that_still_roots_and_takes_a_floor() {
