@@ -53,6 +53,11 @@ impl Ledger {
         }
     }
 
+    /// Whether the node is to fill in the block of this place.
+    pub fn is_to_fill(&self, link: &Link, slot: Slot) -> bool {
+        slot >= self.first_to_fill(link)
+    }
+
     /// The first place that the client wants filled in, and that not every lane has forgotten.
     pub(super) fn first_to_fill(&self, link: &Link) -> Slot {
         let from = self.records.instructions.fill_from;

@@ -90,6 +90,11 @@ impl Protocol {
         self.take_outputs();
     }
 
+    /// Whether the node is to fill in the block of this place.
+    pub fn is_to_fill(&self, slot: Slot) -> bool {
+        self.ledger.is_to_fill(&self.link, slot)
+    }
+
     /// Has a node without a root fetch no old block unasked, until it is given a start or a root, or told that there is none.
     pub fn await_start(&mut self) {
         self.ledger.await_start();

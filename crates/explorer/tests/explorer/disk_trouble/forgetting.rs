@@ -177,6 +177,34 @@ fn no_replay_passes_over_a_forgotten_block_in_silence() {
     }
 }
 
+// Bug 3640. The recovery of a live copy leaves a node in this state.
+#[test]
+fn no_replay_passes_over_the_blocks_that_a_node_which_has_forgotten_is_still_to_fill_in() {
+    let mut net = Net::with_blocks_of(ScheduleKind::Consensus, 100);
+    (net.limit_bytes, net.may_forget, net.is_cut_off) = (None, true, true);
+    net.processes.clear();
+    net.processes = (0..NODES).map(|node| net.start(node)).collect();
+    let leader = net.handles().remove(0);
+    net.call(leader.allow_signing_from(Slot(0))).unwrap();
+    let chain = Vec::from_iter((0..6).map(|_| {
+        net.grow(1, false);
+        net.tip.unwrap()
+    }));
+    let (mut peers, start) = (net.handles(), chain[5]);
+    let node = peers.remove(TROUBLED);
+    for peer in &peers {
+        net.call(peer.set_root(start)).unwrap();
+        net.call(peer.forget_before(start.slot)).unwrap();
+    }
+    net.call(node.start_from(start)).unwrap();
+    net.is_cut_off = false;
+    net.wait(5);
+    net.call(node.forget_before(chain[1].slot)).unwrap();
+    net.call(node.fill_from(chain[1].slot)).unwrap();
+    let mut from_zero = net.call(node.subscribe(Some(Slot(0)))).unwrap();
+    assert_eq!(net.call(from_zero.next()).err(), Some(Error::BeforeStart { slot: Slot(0), start }));
+}
+
 // Bug 3014.
 #[test]
 fn the_empty_slots_between_the_last_forgotten_block_and_the_start_are_replayed_as_missing() {

@@ -352,7 +352,11 @@ impl Replay {
         let lanes = protocol.cluster().lanes();
         let lane = lanes.lane_of(from);
         let (start, named) = (protocol.start_of(lane), resume.is_by_slot.then_some(from));
-        let last_gone = start.and_then(|it| it.parent).filter(|it| protocol.has_forgotten(it.slot));
+        // The recovery of a live copy begins the chain after the segments that it has missed, and has those filled in.
+        let has_forgotten_any = protocol.has_forgotten(lanes.place(Slot(0), lane));
+        let is_gone =
+            |slot| protocol.has_forgotten(slot) || has_forgotten_any && protocol.is_to_fill(slot);
+        let last_gone = start.and_then(|it| it.parent).filter(|it| is_gone(it.slot));
         // A subscriber from slot 0 is content with a late start, but none is without the blocks that are forgotten.
         let has_followed = resume.has_followed
             || last_gone.is_some()
