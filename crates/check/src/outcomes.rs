@@ -11,7 +11,12 @@ use crate::report::{Concern, Outcomes};
 pub(crate) fn check(run: &Run, offered: &[Measured], findings: &mut Findings) -> Outcomes {
     let (signed, refused): (Vec<_>, Vec<_>) = offered.iter().partition(|it| it.is_signed(run));
     let (cut, whole): (Vec<_>, Vec<_>) = signed.iter().copied().partition(|it| it.is_cut(run));
-    let is_slow = |block: &&Measured| block.sending(run).is_none_or(|it| it > ON_TIME);
+    // A block can leave within a second and arrive within the next, and so keep the promise although nobody had it in time.
+    let is_slow = |block: &&Measured| {
+        let is_late_in_all =
+            block.within_bounds && !block.is_late() && block.is_late_from_last_byte();
+        is_late_in_all || block.sending(run).is_none_or(|it| it > ON_TIME)
+    };
     let slow = Vec::from_iter(signed.iter().copied().filter(is_slow));
     let unjudged = Vec::from_iter(signed.iter().copied().filter(|it| !it.within_bounds));
     let late = whole.iter().filter(|it| is_slow(it) || it.is_late()).count();
@@ -20,7 +25,7 @@ pub(crate) fn check(run: &Run, offered: &[Measured], findings: &mut Findings) ->
     for (blocks, allowance, key, what) in [
         (&refused, allow.refused, "refused", "were refused"),
         (&cut, allow.cut, "cut", "were cut"),
-        (&slow, allow.slow_to_leave, "slow_to_leave", "took over 1 s to leave their leaders"),
+        (&slow, allow.slow_to_leave, "slow_to_leave", "were too slow to leave their leaders"),
         (&unjudged, allow.unjudged, "unjudged", "were outside the timeliness promise"),
     ] {
         if !allowance.covers(blocks.len()) {

@@ -261,6 +261,11 @@ impl Measured<'_> {
         self.late_pairs().count() * 100 > self.pairs.len()
     }
 
+    /// Whether most of its pairs were not complete within 1 s of its last byte.
+    pub fn is_late_from_last_byte(&self) -> bool {
+        self.pairs.iter().filter(|it| !it.is_complete_within_1s()).count() * 2 > self.pairs.len()
+    }
+
     pub fn late_pairs(&self) -> impl Iterator<Item = &Pair> {
         self.pairs.iter().filter(|pair| !pair.on_time())
     }

@@ -170,23 +170,32 @@ fn due_at(run: &Run, node: usize, slot: Slot, mut waiting: Span) -> Micros {
 }
 
 /// On the clock, a node that a fault keeps from a slot's epoch cannot know when the slot begins, so it may not call
-/// the slot missing (T1). It owes its answer a second after it has the epoch, and none if the fault outlasts the run.
+/// the slot missing (T1). It owes its answer a second after it has the epoch or a later root, and at the latest 3 s after
+/// its faults have ended. It owes none if they outlast the run.
 fn earliest_deadline(run: &Run, history: &History, slot: Slot) -> Option<Micros> {
     let (script, start) = (run.script, run.script.span_of(slot).from);
-    let is_kept_from_epoch = script.scenario.consensus.is_none()
-        && history.touched_by(Span::new(start, start + 1), FaultKind::disables_node)
-        && !history.knows_epoch_of(script, slot, start);
-    if !is_kept_from_epoch {
+    if script.scenario.consensus.is_some() || history.knows_epoch_of(script, slot, start) {
+        return Some(start);
+    }
+    let mut faults_end = start;
+    while let Some(touch) =
+        (history.touches.iter()).find(|it| it.kind.disables_node() && it.span.contains(faults_end))
+    {
+        faults_end = touch.span.until;
+    }
+    if faults_end == start {
         return Some(start);
     }
     let first_slot = script.epochs[script.epoch_number(slot)].first_slot;
-    match history.first(start, &RecordEvent::EpochAdded { first_slot }) {
-        Some(at) => Some(at + ON_TIME),
-        None => {
-            let end = Span::new(script.deadline() - 1, script.deadline());
-            (!history.touched_by(end, FaultKind::disables_node)).then_some(start)
+    let knows = history.since(start).iter().find(|(_, event)| match **event {
+        RecordEvent::EpochAdded { first_slot: added } => added == first_slot,
+        RecordEvent::Rooted { root } => {
+            root.slot > slot && script.lane_of(root.slot) == script.lane_of(slot)
         }
-    }
+        _ => false,
+    });
+    let latest = (faults_end < script.deadline()).then(|| faults_end + ANSWER_TIME);
+    knows.map(|it| it.0 + ON_TIME).into_iter().chain(latest).min()
 }
 
 fn silent_nodes(run: &Run, slot: &ScriptedSlot, findings: &mut Findings) -> usize {

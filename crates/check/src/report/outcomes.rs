@@ -17,7 +17,8 @@ pub struct Outcomes {
     pub cut: usize,
     /// Those of which nothing was signed.
     pub refused: usize,
-    /// The signed blocks whose last shred left over 1 s after their last byte, or never.
+    /// The signed blocks whose last shred left over 1 s after their last byte or never, or so late that most nodes
+    /// missed that second although they were on time.
     pub slow_to_leave: usize,
     /// The signed blocks that faults or loss put outside the timeliness promise.
     pub unjudged: usize,

@@ -58,6 +58,17 @@ fn a_run_with_a_block_that_took_over_a_second_to_leave_fails() {
     });
 }
 
+// Bug 3683.
+#[test]
+fn a_run_with_a_block_that_left_within_a_second_too_late_to_arrive_within_it_fails() {
+    let outcomes = Outcomes { on_time: 29, late: 1, slow_to_leave: 1, ..ALL_ON_TIME };
+    fails_unless("slow_to_leave = 1", outcomes, |allow| {
+        let mut record = ideal::record(&format!("{QUIET}{allow}"));
+        delay_block(&mut record, 4, 950 * MILLI);
+        record
+    });
+}
+
 #[test]
 fn a_run_with_a_block_that_was_cut_fails() {
     fails_unless("cut = 1", Outcomes { on_time: 29, cut: 1, ..ALL_ON_TIME }, |allow| {

@@ -57,6 +57,7 @@ impl Bench {
         let report: Value =
             serde_json::from_slice(&fs::read(self.path("report.json")).unwrap()).unwrap();
         let held = report["promises"].as_object().unwrap().values().all(|held| held == true);
+        assert!(!held || report["finding_counts"].get("answers").is_none(), "{report:#}");
         let fell_short = report["finding_counts"].get("shortfall").is_some();
         assert_eq!(output.status.code(), Some(i32::from(!held || fell_short)));
         report

@@ -10,7 +10,8 @@ pub struct Allow {
     pub refused: Allowance,
     /// Blocks that a client cut to its node's advice.
     pub cut: Allowance,
-    /// Signed blocks whose last shred left over 1 s after their last byte, or never.
+    /// Signed blocks whose last shred left over 1 s after their last byte or never, or too late for most nodes to have
+    /// them within that second.
     pub slow_to_leave: Allowance,
     /// Signed blocks that faults or loss put outside the timeliness promise.
     pub unjudged: Allowance,
