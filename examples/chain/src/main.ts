@@ -79,7 +79,9 @@ await node.stayAttached(async (listen) => {
     print({ synced: { ...state.head, ms: Date.now() - began } });
   }
   const { root } = await node.call('GetStatus', {});
-  if (!root && state.head.id) await node.call('StartFrom', { block: ref(state.head.id) });
+  // The engine goes back to its latest snapshot when it restarts, and then needs the blocks from there on.
+  const start = state.snapshots.at(-1)?.head.id;
+  if (!root && start) await node.call('StartFrom', { block: ref(start) });
   await node.call('SetRoot', { block: ref(later(consensus.promises.final, state.head.id)), last: true });
   if (config.seat) await node.call('AllowSigningFrom', { slot: consensus.promises.ledIn + 1 });
 
