@@ -49,13 +49,14 @@ def test_proofs_travel_down_the_feeds_and_outlast_their_epoch(make_cluster):
     assert not stranger.told("complete") and not stranger.told("equivocation")
     assert not stranger.status().ready
 
-    # A forgotten slot has no leader, so neither a wrong epoch nor a wrong opening changes anything.
+    # A forgotten slot has no leader, so a wrong epoch changes nothing. Its rooted block shows an opening to be wrong.
     usurper = pb.Validator(key=cluster.key(second.index), stake=1, address=cluster.address(1))
     leaf.restart_alone()
     for node in second, leaf:
         wrong = pb.Epoch(first_slot=4, last_slot=4, validators=[usurper])
         assert node.add_epoch(wrong).code == "OK"
-        assert node.open_slot(4, second.index).code == node.read(old).code == "OK"
+        assert node.open_slot(4, second.index).code == "FAILED_PRECONDITION"
+        assert node.open_slot(4, first.index).code == node.read(old).code == "OK"
         assert node.leaders(4, 1) == [] and list(node.status().epochs) == list(range(36, 101))
 
     # But the node has noted who led a slot that was skipped, and so still reports that leader.

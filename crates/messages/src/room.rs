@@ -45,7 +45,7 @@ impl<K: Eq + Hash> Shares<K> {
     }
 }
 
-/// A part of a [`Pool`], which goes back when this is dropped.
+/// A part of a pool, which goes back when this is dropped.
 pub struct Held {
     _parts: [OwnedSemaphorePermit; 2],
 }

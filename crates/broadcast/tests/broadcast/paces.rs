@@ -56,15 +56,22 @@ fn repair_goes_on_within_seconds_once_a_very_slow_link_has_mended() {
         net.meddler = Box::new(move |_, to, body| {
             (to != LAGGARD || shred_in(&body).is_none() || rng.f64() < 0.1).then_some(body)
         });
-        for slot in (5..5 + slow_slots).filter(|it| it % 8 != LAGGARD as u64) {
-            chain.push(net.publish(slot, chain.last().copied(), &bytes(300_000, slot)));
-            net.set_root(LAGGARD, chain[chain.len() - 2]);
+        // The link stays slow for so many slots, and then until the node's grant is very low.
+        let is_low = |net: &Net| {
+            net.nodes[LAGGARD].protocol.link().out.law.grant().is_some_and(|it| it.0 < 5_000_000)
+        };
+        let mut mended = 5;
+        while mended < 5 + slow_slots || !is_low(&net) {
+            assert!(mended < 100, "the grant has never been very low");
+            if mended % 8 != LAGGARD as u64 {
+                chain.push(net.publish(mended, chain.last().copied(), &bytes(300_000, mended)));
+                net.set_root(LAGGARD, chain[chain.len() - 2]);
+            }
+            mended += 1;
         }
-        let grant = net.nodes[LAGGARD].protocol.link().out.law.grant();
-        assert!(grant.is_some_and(|it| it.0 < 5_000_000), "{grant:?}");
         let missed = chain.len();
         (net.distance, net.meddler) = (sound, Box::new(|_, _, body| Some(body)));
-        for slot in (5 + slow_slots..14 + slow_slots).filter(|it| it % 8 != LAGGARD as u64) {
+        for slot in (mended..mended + 9).filter(|it| it % 8 != LAGGARD as u64) {
             chain.push(net.publish(slot, chain.last().copied(), &bytes(300_000, slot)));
         }
         assert_eq!(completed(&net, &chain[..missed]), missed, "after {slow_slots} slots");
