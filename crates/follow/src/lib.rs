@@ -98,6 +98,8 @@ pub struct Neighbour {
     pub is_upstream: bool,
     /// Whether it is the upstream that feeds this node.
     pub is_feeder: bool,
+    /// Whether it holds a lease or answers now. An upstream's key stays known long after that.
+    pub is_attached: bool,
 }
 
 /// What a trusted upstream has decided. The node is to take it as if its own client had given it.
@@ -236,6 +238,7 @@ impl Follow {
                 asked_at: None,
                 is_upstream: true,
                 is_feeder: it.has_feed,
+                is_attached: it.contact.is_up == Some(true),
             })
         });
         let followers = self.leases.echoing_first(now).filter_map(|peer| guests.get(peer));
@@ -245,6 +248,7 @@ impl Follow {
             asked_at: it.asked_at,
             is_upstream: false,
             is_feeder: false,
+            is_attached: true,
         });
         upstreams.chain(followers).collect()
     }

@@ -91,7 +91,7 @@ async fn admit(hub: Arc<Hub>, incoming: Incoming, place: impl Send + 'static) {
         let identify =
             move |it: &_| caller.and_then(|(claim, key)| peers::identify(it, claim, key));
         let Some(peer) = peers::find(&hub.rosters, identify).await else {
-            // A follower that looks for a successor may want another node, and is no stranger.
+            // A follower that looks for a successor wants another node, and is no stranger.
             let is_follower =
                 caller.is_some_and(|(_, key)| peers::is_neighbour(&hub.rosters.borrow(), key));
             hub.stats.count(|it| it.strangers_refused += u64::from(!is_follower));

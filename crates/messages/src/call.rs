@@ -81,8 +81,9 @@ impl Call {
         caller: &Caller,
     ) -> Result<Bytes, Failure> {
         let open = async {
-            hub.under_way.await_cancelled((self.to, self.topic)).await;
+            // The connection comes first, so that the silence which ends a cancelled call ends this one too.
             let (Outgoing { link, turns }, in_use) = dial::connection(hub, route).await?;
+            hub.under_way.await_cancelled((self.to, self.topic)).await;
             let turn = turns.take((self.topic, self.bytes.len() > SHORT_BYTES), 1).await;
             let ends = link.connection.open_bi().await?;
             Ok((Stream::new(link, ends), (in_use, turn)))

@@ -55,12 +55,13 @@ pub struct Route {
 }
 
 /// The index of a validator that is a member, will be one, or has only just left. An entry merely states its key, so a
-/// neighbour that has proved that key keeps it.
+/// neighbour that has proved that key keeps it while it is attached.
 fn heard(roster: &Roster, key: &PublicKey) -> Option<ValidatorIndex> {
     let Roster { cluster, now, keys, .. } = roster;
     let index = cluster.index_of(key).filter(|&it| cluster.hears(it, *now))?;
-    let is_taken =
-        cluster.transport_key(index) != key && *key != keys.key && is_neighbour(roster, *key);
+    let is_taken = cluster.transport_key(index) != key
+        && *key != keys.key
+        && roster.neighbours.iter().any(|it| it.key == *key && it.is_attached);
     (!is_taken).then_some(index)
 }
 

@@ -67,10 +67,12 @@ pub fn look_for(hub: &Arc<Hub>, to: PublicKey) {
     table.looked_at = Some(Instant::now());
     table.upstreams.retain(|address, _| upstreams(&roster).any(|(_, it)| it == *address));
     let is_listed = |key| roster.cluster.known().any(|it| *roster.cluster.transport_key(it) == key);
+    // No upstream accepts this claim, so a look never takes the place of one of this node's connections there.
+    let claim = Claim { from: roster.keys.key, to: roster.keys.transport_key.public() };
     for (_, address) in upstreams(&roster).filter(|&(key, _)| !is_listed(key)) {
         let upstream = table.upstreams.entry(address).or_default();
         if !std::mem::replace(&mut upstream.is_being_asked, true) {
-            tokio::spawn(ask(hub.clone(), address, Claim { from: roster.keys.key, to }));
+            tokio::spawn(ask(hub.clone(), address, claim));
         }
     }
 }

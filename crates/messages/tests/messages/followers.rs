@@ -86,23 +86,34 @@ fn the_votes_of_a_topic_that_is_asked_for_go_down_a_chain_of_followers() {
     });
 }
 
-#[test]
-fn a_spare_gets_its_validators_messages_only_once_it_has_taken_over_and_keeps_its_followers() {
-    let (mut rig, spare_key) = (Rig::new(2), generate_key());
+/// Starts the second validator, and a spare of the first that follows it.
+fn start_peer_and_spare(rig: &mut Rig, spare_key: &SecretKey) -> (Host, Host) {
     rig.file.validators[0].books_slots = true;
-    let (peer, validator) = (start_upstream(&rig, 1), rig.keys[0].public());
+    let peer = start_upstream(rig, 1);
     let mut config = rig.with_ledger(&rig.keys[0]);
     (config.spare_key, config.feed) = (Some(spare_key.clone()), OPEN);
     config.upstreams = vec![peer.node.address().to_string().parse().unwrap()];
     config.bind = Some(rig.file.validators[0].address);
-    let spare = Host::start(config);
+    (peer, Host::start(config))
+}
+
+async fn take_over(spare: &Host) {
+    let node = spare.node.ledger().unwrap();
+    node.set_last_root(None).await.unwrap();
+    node.ready().await.unwrap();
+    node.take_over(&node.bid().await.unwrap()).await.unwrap();
+}
+
+#[test]
+fn a_spare_gets_its_validators_messages_only_once_it_has_taken_over_and_keeps_its_followers() {
+    let (mut rig, spare_key) = (Rig::new(2), generate_key());
+    let (peer, spare) = start_peer_and_spare(&mut rig, &spare_key);
+    let validator = rig.keys[0].public();
     run(async {
         let follower = follow(&rig, free_address(), spare.node.address()).await;
-        let (mut listener, node) = (spare.listen(TOPIC)?, spare.node.ledger().unwrap());
+        let mut listener = spare.listen(TOPIC)?;
         assert_eq!(peer.send(validator, TOPIC, "").await, Err(Error::WrongKey(validator)));
-        node.set_last_root(None).await.unwrap();
-        node.ready().await.unwrap();
-        node.take_over(&node.bid().await.unwrap()).await.unwrap();
+        take_over(&spare).await;
         until(async || peer.send(validator, TOPIC, "vote").await.is_ok()).await;
         assert_eq!(heard(&mut listener).await?, (peer.key(), true, "vote".into()));
         follower.send(spare_key.public(), TOPIC, "transaction").await?;
@@ -178,23 +189,44 @@ fn a_reader_whose_upstream_has_no_place_for_its_topic_gets_an_error() {
 #[test]
 fn a_follower_calls_a_validator_at_the_spare_that_has_taken_over() {
     let mut rig = Rig::new(2);
-    rig.file.validators[0].books_slots = true;
-    let (peer, validator) = (start_upstream(&rig, 1), rig.keys[0].public());
-    let mut config = rig.with_ledger(&rig.keys[0]);
-    (config.spare_key, config.feed) = (Some(generate_key()), OPEN);
-    config.upstreams = vec![peer.node.address().to_string().parse().unwrap()];
-    config.bind = Some(rig.file.validators[0].address);
-    let spare = Host::start(config);
+    let (_peer, spare) = start_peer_and_spare(&mut rig, &generate_key());
+    let validator = rig.keys[0].public();
     run(async {
         let follower = follow(&rig, free_address(), spare.node.address()).await;
-        let (mut listener, node) = (spare.listen(TOPIC)?, spare.node.ledger().unwrap());
+        let mut listener = spare.listen(TOPIC)?;
         assert_eq!(follower.send(validator, TOPIC, "").await, Err(Error::UnknownPeer(validator)));
         assert_eq!(spare.stats().strangers_refused, 0);
-        node.set_last_root(None).await.unwrap();
-        node.ready().await.unwrap();
-        node.take_over(&node.bid().await.unwrap()).await.unwrap();
+        take_over(&spare).await;
         until(async || follower.send(validator, TOPIC, "transaction").await.is_ok()).await;
         assert_eq!(heard(&mut listener).await?, (follower.key(), false, "transaction".into()));
+        Ok(())
+    });
+}
+
+#[test]
+fn looks_for_a_successor_cut_off_nothing_at_a_follower_that_calls_it_and_reads_votes() {
+    let mut rig = Rig::new(2);
+    let (peer, spare) = start_peer_and_spare(&mut rig, &generate_key());
+    let validator = rig.keys[0].public();
+    run(async {
+        let follower = follow(&rig, free_address(), spare.node.address()).await;
+        take_over(&spare).await;
+        let mut votes = follower.votes_from_upstreams(TOPIC)?;
+        await_votes(&peer, &mut votes).await;
+        let mut listener = spare.listen(TOPIC)?;
+        spare.echo(Topic(8));
+        until(async || follower.send(validator, Topic(8), "").await.is_ok()).await;
+        let answer_late = async {
+            let question = listener.next().await?.question.unwrap();
+            // Each of these calls is late enough to begin a look.
+            for _ in 0..4 {
+                tokio::time::sleep(std::time::Duration::from_millis(2100)).await;
+                follower.send(validator, Topic(8), "").await?;
+            }
+            question.answer("yes")
+        };
+        let (answer, _) = tokio::try_join!(follower.ask(validator, TOPIC, ""), answer_late)?;
+        assert_eq!(answer, "yes");
         Ok(())
     });
 }

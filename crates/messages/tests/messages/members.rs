@@ -98,6 +98,27 @@ fn a_replaced_transport_key_loses_its_connections_and_the_new_one_speaks_for_the
 }
 
 #[test]
+fn a_validator_with_a_new_transport_key_and_one_that_once_followed_it_call_each_other() {
+    let (rig, new_key) = (Rig::new(1), generate_key());
+    let (old, mut entry) = (start_upstream(&rig, 0), rig.file.validators[0].clone());
+    entry.transport_key = Some(new_key.public());
+    run(async {
+        let joiner = follow(&rig, free_address(), entry.address).await;
+        let next = [entry.clone(), Validator::new(joiner.key(), 1, joiner.node.address())];
+        begin_epoch(&[&joiner], &next).await;
+        old.node.shutdown().await;
+        let new = start_under(&rig, 0, &new_key, entry.address);
+        begin_epoch(&[&new], &next).await;
+        new.echo(TOPIC);
+        let mut listener = joiner.listen(TOPIC)?;
+        until(async || joiner.send(entry.key, TOPIC, "").await.is_ok()).await;
+        new.send(joiner.key(), TOPIC, "mine").await?;
+        assert_eq!(heard(&mut listener).await?, (entry.key, true, "mine".into()));
+        Ok(())
+    });
+}
+
+#[test]
 fn listing_anothers_transport_key_gains_neither_its_messages_nor_its_name() {
     let rig = Rig::new(3);
     let [first, victim, copier] = [0, 1, 2].map(|index| rig.file.validators[index].clone());

@@ -62,6 +62,32 @@ fn a_cancelled_message_never_comes_after_a_later_one() {
 }
 
 #[test]
+fn a_call_behind_a_cancelled_one_ends_when_their_peer_is_taken_for_dead() {
+    let mut rig = Rig::new(2);
+    let (relay, [a, b]) = rig.start_apart(Path::default());
+    run(async {
+        b.echo(TOPIC);
+        a.send(b.key(), TOPIC, "first").await?;
+        let sending = || a.stats().topics[&Some(TOPIC)].sending;
+        until(async || sending() == 0).await;
+        relay.cut(0, true);
+        tokio::select! {
+            sent = a.send(b.key(), TOPIC, "cancelled") => panic!("{sent:?}"),
+            () = until(async || b.stats().topics[&Some(TOPIC)].received == 2) => {}
+        }
+        // A call that began to wait anew would get through.
+        let mend = async {
+            until(async || sending() == 2).await;
+            until(async || sending() < 2).await;
+            relay.cut(0, false);
+        };
+        let (sent, ()) = tokio::join!(a.send(b.key(), TOPIC, "later"), mend);
+        assert_eq!(sent, Err(Error::Unreachable(b.key())));
+        Ok(())
+    });
+}
+
+#[test]
 fn an_empty_message_that_fills_the_window_is_not_said_to_be_undelivered() {
     const WINDOW: usize = 256 << 10;
     const HEAD: usize = 9;
