@@ -17,7 +17,10 @@ use kestrel_shred::{BlockRef, Header, Slot};
 /// How long the leader goes on asking. That leaves peers the time to repair a wave that was lost.
 const PATIENCE: Duration = ms(3000);
 
-/// The pause after a request is half of the time waited so far, within these bounds. That makes 41 requests at most.
+/// Relays may be far behind the leader, so twice the time that the network needs for the block is added, up to this.
+const MOST_FOR_RELAYS: Duration = ms(60_000);
+
+/// The pause after a request is half of the time waited so far, within these bounds. That makes 41 requests in 3 s.
 const SHORTEST_PAUSE: Duration = ms(1);
 const LONGEST_PAUSE: Duration = ms(100);
 
@@ -32,12 +35,13 @@ struct Search {
     turns: usize,
     /// The sum of the pauses. The time for which this process does not run is not held against the peers.
     waited: Duration,
+    patience: Duration,
     ask_at: Time,
 }
 
 #[derive(Default)]
 pub(crate) struct Holders {
-    /// One for each block that this node has sent within [`PATIENCE`].
+    /// One for each block that this node has sent, until a peer has it or it is given up.
     searches: BTreeMap<BlockRef, Search>,
     requests: BTreeMap<Nonce, (ValidatorIndex, BlockRef)>,
     /// The blocks that a peer has, and the slots of those that were given up. They are taken after each input.
@@ -45,8 +49,9 @@ pub(crate) struct Holders {
 }
 
 impl Holders {
-    /// Begins to ask. A node that is the only member of the block's epoch has nobody to wait for.
-    pub(crate) fn seek(&mut self, Link { env, out, .. }: &Link, block: BlockRef) {
+    /// Begins to ask for a block that the network carries in this `time`. A node that is the only member of the
+    /// block's epoch has nobody to wait for.
+    pub(crate) fn seek(&mut self, Link { env, out, .. }: &Link, block: BlockRef, time: Duration) {
         let epoch = env.cluster.epoch(block.slot);
         let members = epoch.members().iter().zip(out.peers.observations(env.now, epoch));
         let mut peers =
@@ -58,7 +63,9 @@ impl Holders {
         }
         peers.sort_unstable();
         let nearest = peers.iter().take(NEAREST).map(|&(.., peer)| peer).collect();
-        let search = Search { nearest, turns: 0, waited: Duration::ZERO, ask_at: env.now };
+        let patience = PATIENCE + (2 * time).min(MOST_FOR_RELAYS);
+        let search =
+            Search { nearest, turns: 0, waited: Duration::ZERO, patience, ask_at: env.now };
         self.searches.insert(block, search);
     }
 
@@ -68,7 +75,7 @@ impl Holders {
 
     /// Sends the requests that are due, and gives up the searches that have lasted long enough.
     pub(crate) fn tick(&mut self, Link { env, out, .. }: &mut Link) {
-        let is_over = |_: &_, it: &mut Search| it.ask_at <= env.now && it.waited >= PATIENCE;
+        let is_over = |_: &_, it: &mut Search| it.ask_at <= env.now && it.waited >= it.patience;
         self.outcomes
             .extend(self.searches.extract_if(.., is_over).map(|(block, _)| Err(block.slot)));
         for (&block, search) in self.searches.iter_mut().filter(|(_, it)| it.ask_at <= env.now) {

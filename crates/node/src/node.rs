@@ -78,6 +78,13 @@ impl Transport {
         }
         self.mailer().call(|reply| Command::FetchBlock(block, reply)).await
     }
+
+    /// The block with this id, if this is a transport without a ledger and has it in memory. No peer is asked.
+    #[doc(hidden)]
+    pub async fn recall_block(&self, id: BlockId) -> Option<Block> {
+        let block = self.view.by_id(id).ok().filter(|_| self.reads.is_none())?;
+        self.mailer().call(|reply| Command::RecallBlock(block, reply)).await.ok()?
+    }
 }
 
 impl Node {

@@ -183,7 +183,8 @@ impl Server {
 
     fn answer_from_client(&mut self, asked: Asked) {
         let place = asked.slot;
-        let waiting: usize = self.open.values().map(|it| it.waiting.len()).sum();
+        let waiting = self.open.values().map(|it| it.waiting.len());
+        let waiting: usize = waiting.chain(self.found.iter().map(|it| it.1.waiting.len())).sum();
         let has_room = waiting < self.open.len() + MAX_OPEN_BLOCK_REQUESTS;
         if let Some(found) = self.found.peek_mut(&place) {
             (self.report)(asked.answer(found, &Uncached));
@@ -209,19 +210,38 @@ impl Server {
             .is_some_and(|it| it.capacity() > 1 && it.try_send(Ok(request())).is_ok())
     }
 
-    /// A late or further answer is kept too, since the peer will ask again.
+    /// A late or further answer is kept too. An answer may come in several messages, and the peer may not ask again
+    /// before it expires, so a request waits on while the blocks lack the set that it names.
     fn take_blocks(&mut self, place: Slot, mut blocks: Vec<Block>) {
         blocks.retain(|block| block.sets[0].header().slot == place);
-        blocks.splice(..0, self.found.pop(&place).into_iter().flat_map(|it| it.blocks));
+        let (earlier, mut requests) =
+            self.found.pop(&place).map(|it| (it.blocks, it.waiting)).unwrap_or_default();
+        blocks.splice(..0, earlier);
         blocks.drain(..blocks.len().saturating_sub(KEPT_COPIES));
-        let mut found = Found { cluster: self.cluster, came_at: Instant::now(), blocks };
+        let mut found =
+            Found { cluster: self.cluster, came_at: Instant::now(), blocks, waiting: Vec::new() };
         if let Some(Open { asked_at, waiting, .. }) = self.open.remove(&place) {
             self.heard_at = Instant::now();
             self.open.values_mut().for_each(|it| it.is_overtaken |= it.asked_at < asked_at);
-            waiting.into_iter().for_each(|it| (self.report)(it.answer(&mut found, &Uncached)));
+            requests.extend(waiting);
         }
-        if !found.blocks.is_empty() {
-            self.found.put(place, found);
+        for asked in requests {
+            if found.blocks.is_empty() || asked.named_set().is_none_or(|id| found.has_sound(id)) {
+                (self.report)(asked.answer(&mut found, &Uncached));
+            } else {
+                found.waiting.push(asked);
+            }
+        }
+        if !found.blocks.is_empty()
+            && let Some((_, oldest)) = self.found.push(place, found)
+        {
+            self.forget(oldest);
+        }
+    }
+
+    fn forget(&self, mut found: Found) {
+        for asked in std::mem::take(&mut found.waiting) {
+            (self.report)(asked.answer(&mut found, &Uncached));
         }
     }
 
@@ -236,7 +256,8 @@ impl Server {
             waiting.drain(..waiting.len() - 1).for_each(|asked| (self.report)(asked.put_off()));
         }
         while self.found.peek_lru().is_some_and(|(_, found)| found.came_at.elapsed() > PATIENCE) {
-            self.found.pop_lru();
+            let (_, oldest) = self.found.pop_lru().expect("it was just seen");
+            self.forget(oldest);
         }
     }
 
@@ -251,9 +272,16 @@ struct Found {
     cluster: ClusterId,
     came_at: Instant,
     blocks: Vec<Block>,
+    /// The peers' requests that only a further message of the client can satisfy.
+    waiting: Vec<Asked>,
 }
 
 impl Found {
+    fn has_sound(&self, id: SetId) -> bool {
+        self.copies(id)
+            .any(|set| set.header().verify(self.cluster).is_ok() && Uncached.encode(set).is_ok())
+    }
+
     fn copies(&self, id: SetId) -> impl Iterator<Item = &Set> {
         self.blocks.iter().flat_map(|block| &*block.sets).filter(move |set| set.header().id() == id)
     }

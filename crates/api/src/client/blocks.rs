@@ -2,6 +2,7 @@
 
 use bytes::BytesMut;
 use kestrel_node::{Block, BlockInfo, Delivery};
+use kestrel_protocol::MAX_BLOCK_BYTES;
 use kestrel_shred::{Lane, Slot};
 use tokio::sync::mpsc;
 use tonic::{Status, Streaming};
@@ -63,8 +64,11 @@ impl BlockRequests {
             data: block.to_vec().into(),
         };
         let request = Some(proto::BlockRequest { slot: slot.0, lane: lane.0.into() });
-        // One block always fits a message, and two may not.
-        for blocks in blocks.chunks(1).chain(blocks.is_empty().then_some(blocks)) {
+        // One block always fits a message. Older nodes take only the first message, so all go in one if they fit.
+        let len = |block: &Block| block.info().len as usize + block.headers().len();
+        let fit = blocks.iter().map(len).sum::<usize>() <= MAX_BLOCK_BYTES;
+        let each = if fit { blocks.len().max(1) } else { 1 };
+        for blocks in blocks.chunks(each).chain(blocks.is_empty().then_some(blocks)) {
             let blocks = blocks.iter().map(stored).collect();
             let _ = self.answers.send(proto::StoredBlocks { request, blocks }).await;
         }

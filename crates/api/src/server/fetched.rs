@@ -1,8 +1,9 @@
 //! The blocks that a transport's answers to `FetchBlock` hold until their clients have read them.
 //!
 //! All answers share one room. A new answer may never be read, so the one that has been unread for longest lets go of
-//! its block first. If its client reads on, it waits for a place, fetches the block again, and then keeps it unless the
-//! client pauses. So a block that is read steadily is fetched twice at most, and no order of reading waits for ever.
+//! its block first. If its client reads on, it takes the block from the node's memory, without waiting for a place. If the
+//! block has left that too, it waits for a place, fetches the block again, and then keeps it unless the client pauses.
+//! So a block that is read steadily is fetched twice at most, and no order of reading waits for ever.
 
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -87,9 +88,10 @@ impl Answer {
         long.is_some()
     }
 
-    /// The block, for its next part. `fetch` gives it again if need be.
-    async fn read<F: Future<Output = Result<Block, Error>>>(
+    /// The block, for its next part.
+    async fn read<R: Future<Output = Option<Block>>, F: Future<Output = Result<Block, Error>>>(
         &mut self,
+        recall: impl Fn() -> R,
         fetch: impl Fn() -> F,
     ) -> Result<Block, Status> {
         let held = self
@@ -97,10 +99,11 @@ impl Answer {
             .iter()
             .find(|it| it.answer == self.number)
             .and_then(|it| it.block.clone());
+        self.has_fetched_again |= held.is_none();
+        let held = if held.is_some() { held } else { recall().await };
         let block = match held {
             Some(block) => block,
             None => {
-                self.has_fetched_again = true;
                 while !self.enter(None, Some(TIME_TO_FETCH)) {
                     sleep(LOOK_PERIOD).await;
                 }
@@ -123,12 +126,19 @@ impl Drop for Answer {
 }
 
 impl Fetched {
-    /// The parts of `block`, which `fetch` gives again if need be.
-    pub(super) fn parts<F: Future<Output = Result<Block, Error>>, G: Fn() -> F + Clone>(
+    /// The parts of `block`. If need be, `recall` gives it again from the node's memory, or else `fetch` from peers.
+    pub(super) fn parts<R, S, F, G>(
         self: &Arc<Self>,
         block: Block,
+        recall: S,
         fetch: G,
-    ) -> impl Stream<Item = Result<BlockPart, Status>> + use<F, G> {
+    ) -> impl Stream<Item = Result<BlockPart, Status>> + use<R, S, F, G>
+    where
+        R: Future<Output = Option<Block>>,
+        S: Fn() -> R + Clone,
+        F: Future<Output = Result<Block, Error>>,
+        G: Fn() -> F + Clone,
+    {
         let (info, sets) = (block.info(), block.chunks().count());
         let (number, len) = (self.answers.fetch_add(1, Relaxed), info.len as usize);
         let answer = Answer { number, len, has_fetched_again: false, among: self.clone() };
@@ -136,10 +146,10 @@ impl Fetched {
         let first = BlockPart { info: Some(info.into()), headers, lane, ..Default::default() };
         answer.enter(Some(block), None);
         stream::try_unfold((Some(answer), first, 0), move |(answer, part, nth)| {
-            let fetch = fetch.clone();
+            let (recall, fetch) = (recall.clone(), fetch.clone());
             async move {
                 let Some(mut answer) = answer else { return Ok(None) };
-                let block = answer.read(fetch).await?;
+                let block = answer.read(recall, fetch).await?;
                 let data = block.chunks().nth(nth).expect("an id names one block").clone();
                 let last = nth + 1 == sets;
                 let next = (Some(answer).filter(|_| !last), BlockPart::default(), nth + 1);
@@ -168,6 +178,23 @@ mod tests {
         Block::from_parts(&Vec::from_iter([1, 0].into_iter().chain(headers)), bytes).unwrap()
     }
 
+    async fn forgotten() -> Option<Block> {
+        None
+    }
+
+    // Bug 3720.
+    #[tokio::test(start_paused = true)]
+    async fn answers_whose_blocks_are_in_memory_never_wait_for_one_another() {
+        let (room, block, began) = (Arc::<Fetched>::default(), block(), Instant::now());
+        let (recall, fetch) = (|| async { Some(block.clone()) }, || async { Ok(block.clone()) });
+        let answer = |_| Box::pin(room.parts(block.clone(), recall, fetch));
+        let mut answers = Vec::from_iter((0..12).map(answer));
+        for nth in (0..12).cycle().take(12 * block.chunks().count()) {
+            answers[nth].next().await.unwrap().unwrap();
+        }
+        assert_eq!(began.elapsed(), Duration::ZERO);
+    }
+
     // Bug 3537.
     #[tokio::test(start_paused = true)]
     async fn answers_that_are_read_side_by_side_fetch_their_blocks_again_once_at_most() {
@@ -179,7 +206,7 @@ mod tests {
                 sleep(Duration::from_millis(200)).await;
                 Ok(block.clone())
             };
-            let (mut parts, mut len) = (pin!(room.parts(block.clone(), fetch)), 0);
+            let (mut parts, mut len) = (pin!(room.parts(block.clone(), forgotten, fetch)), 0);
             while let Some(part) = parts.next().await {
                 len += part.unwrap().data.len();
                 sleep(Duration::from_millis(60)).await;
@@ -194,7 +221,8 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn answers_that_are_left_unread_give_way() {
         let (room, block) = (Arc::<Fetched>::default(), block());
-        let answer = |_| Box::pin(room.parts(block.clone(), || async { Ok(block.clone()) }));
+        let answer =
+            |_| Box::pin(room.parts(block.clone(), forgotten, || async { Ok(block.clone()) }));
         let mut answers = Vec::from_iter((0..16).map(answer));
         for nth in (0..16).chain(0..16) {
             timeout(Duration::from_secs(2), answers[nth].next()).await.unwrap().unwrap().unwrap();
@@ -205,7 +233,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn an_answer_ends_with_an_error_if_its_block_does_not_come_back() {
         let (room, block) = (Arc::<Fetched>::default(), block());
-        let answer = |_| Box::pin(room.parts(block.clone(), std::future::pending));
+        let answer = |_| Box::pin(room.parts(block.clone(), forgotten, std::future::pending));
         let mut answers = Vec::from_iter((0..16).map(answer));
         let end = timeout(Duration::from_secs(60), answers[0].next()).await.expect("it stalls");
         assert!(end.unwrap().is_err());

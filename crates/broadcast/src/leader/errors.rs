@@ -77,7 +77,7 @@ pub enum PublishError {
     )]
     NotStored(Slot),
     #[error(
-        "the block for slot {0} was signed, but no peer has shown within 3 s that it has all of it; peers can \
+        "the block for slot {0} was signed, but no peer has shown in time that it has all of it; peers can \
          fetch it only while this node runs; check that they are up and have opened the slot, and that `link_mbit` is true"
     )]
     NotSent(Slot),

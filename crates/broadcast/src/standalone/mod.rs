@@ -17,7 +17,7 @@ use kestrel_link::cluster::epoch::{EpochSpec, ValidatorIndex};
 use kestrel_link::cluster::opening::OpenError;
 use kestrel_link::cluster::{BadCluster, Cluster};
 use kestrel_link::io::outcome::DropReason;
-use kestrel_link::time::{Time, WallOffset};
+use kestrel_link::time::{Time, WallOffset, ms};
 use kestrel_link::votes::VoteError;
 use kestrel_link::wire::class::Width;
 use kestrel_link::wire::greeting::{Greeting, GreetingStep};
@@ -318,10 +318,13 @@ impl Standalone {
     }
 
     /// Finds out whether a peer has all of a block that was [sent](Event::Sent). [`Event::Reached`] or [`Event::Failed`]
-    /// follows within about 3 s.
+    /// follows within about 3 s and twice the time that the network needs for the block.
     pub fn seek_holder(&mut self, now: Time, block: BlockRef) {
+        let largest = self.link.env.cluster.max_block_bytes(block.slot) as u64;
+        let len = self.block(block).map_or(largest, |(info, _)| info.len.into());
         self.at(now, |broadcast, link| {
-            broadcast.holders.seek(link, block);
+            let capacity = broadcast.capacity_bytes_per_second(link, now).max(1);
+            broadcast.holders.seek(link, block, ms(1000 * len / capacity));
             broadcast.holders.tick(link);
         });
     }

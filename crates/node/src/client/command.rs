@@ -78,8 +78,9 @@ pub(crate) enum Command {
     GetPeers(Replier<PeerTable>),
     GetStats(Replier<Stats>),
     Stop,
-    /// These two are sent only to a transport without a ledger.
+    /// These three are sent only to a transport without a ledger.
     FetchBlock(BlockRef, Replier<Block>),
+    RecallBlock(BlockRef, Replier<Option<Block>>),
     ServeBlocks(Replier<BlockRequests>),
     Ledger(LedgerCommand),
 }

@@ -131,6 +131,7 @@ impl<H: Host> Core<H> {
             Command::GetStats(reply) => answer(reply, Ok(self.snapshot_stats())),
             Command::Stop => self.running = false,
             Command::FetchBlock(block, reply) => self.fetch_block(block, reply),
+            Command::RecallBlock(block, reply) => answer(reply, Ok(self.recall_block(block))),
             Command::ServeBlocks(reply) => answer(reply, Ok(self.host.serving().replace_client())),
             Command::Ledger(command) => self.handle_ledger_command(command),
         }

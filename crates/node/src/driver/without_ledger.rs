@@ -66,12 +66,16 @@ impl<H: Host> Core<H> {
         }
     }
 
+    pub(super) fn recall_block(&mut self, block: BlockRef) -> Option<Block> {
+        let (_, sets) = self.protocol.alone().block(block)?;
+        Some(self.block_of(sets))
+    }
+
     pub(super) fn fetch_block(&mut self, block: BlockRef, reply: Replier<Block>) {
-        let transport = self.protocol.alone();
-        if let Some((_, sets)) = transport.block(block) {
-            return answer(reply, Ok(self.block_of(sets)));
+        if let Some(block) = self.recall_block(block) {
+            return answer(reply, Ok(block));
         }
-        match transport.fetch(self.now, block) {
+        match self.protocol.alone().fetch(self.now, block) {
             Ok(()) => self.fetches.entry(block).or_default().push(reply),
             Err(refusal) => answer(reply, Err(refusal.into())),
         }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kestrel_node::protocol::{PublishError, Transmit};
-use kestrel_node::shred::{Lane, Lanes, PublicKey};
+use kestrel_node::shred::{Lane, Lanes, PublicKey, Shredder};
 use kestrel_node::{
     Block, BlockRef, Cluster, Config, Deliveries, Delivery, Error, Event, Hook, Node, NotCurrent,
     NotReady, PendingSignature, ScheduleKind, Signer, Slot, StartError, Topic, Transport, Wire,
@@ -242,6 +242,36 @@ fn damaged_copies_in_a_store_do_not_hide_a_sound_one() {
         };
         let fetch = nodes[1].fetch_block(sound.info().block.id);
         assert!(tokio::select! { block = fetch => block, end = serve => end }? == sound);
+        Ok(())
+    });
+}
+
+// Bug 3722.
+#[test]
+fn a_request_that_waits_is_answered_from_the_second_message_of_a_store() {
+    let rig = under_consensus(2);
+    run(async {
+        let wanted = stored_blocks(&rig, 1).await?.remove(0);
+        let (name, cluster) = (wanted.info().block, Cluster::new(rig.file.clone()).unwrap());
+        let (key, coding) = (rig.keys[0].clone(), cluster.settings().coding);
+        let mut shredder = Shredder::new(cluster.id(), key, coding, name.slot, None);
+        let header = shredder.next_set(b"other").header().to_signed_bytes();
+        let other = Block::from_parts(&[&[1, 0], &header[..]].concat(), &b"other"[..])?;
+        let nodes = start_all(&rig);
+        let mut requests = nodes[0].block_requests().await?;
+        let serve = async {
+            // The peer backs off, until it asks less often than answers expire.
+            let away = tokio::time::Instant::now() + Duration::from_secs(12);
+            while tokio::time::timeout_at(away, requests.next()).await.is_ok() {}
+            for _ in 0..4 {
+                requests.next().await?.answer([other.clone()]);
+                requests.add(wanted.clone());
+            }
+            requests.next().await?;
+            panic!("the store has given the block four times")
+        };
+        let fetch = nodes[1].fetch_block(name.id);
+        assert!(tokio::select! { block = fetch => block, end = serve => end }? == wanted);
         Ok(())
     });
 }
