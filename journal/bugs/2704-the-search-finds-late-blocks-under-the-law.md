@@ -23,3 +23,17 @@ In seed 228 with lanes, six nodes of nine are down, one of the other three lies,
 - **The second is not.** With 30 ms of jitter, three quarters of a burst on an unlimited link are overtaken by 256 others, and dropped. With two peers that is the median on the way in, and the node grants 36 Mbit/s.
   No promise breaks on this seed, but a block takes up to 2.1 s to leave. `no_block_is_slowed_while_most_members_are_down` is marked for that.
 - **Tried in vain.** No reading from flows with under a third of the traffic left the liar alone whenever the honest peer was silent. With no first grant from so few peers on the way in, a block still took 476 ms.
+
+## After `c58a1831`
+
+[2705 is fixed](2705-reordering-passed-for-a-limit.md). 2704 is still open.
+
+**The passing test rests on its seed.** `the_bytes_that_are_signed_in_a_random_overload_are_on_time` failed with 96.8% when the fix of 3152 changed how many random numbers a node draws. That scenario was then run on eight seeds:
+
+| build | on time under overload, in % |
+| --- | --- |
+| `c58a1831` | 99.6, 92.9, 87.1, 99.6, 100, 83.1, 100, 100 |
+| with the other draws, before and after the law's fixes | 96.8, 79.6, 86.7, 100, 100, 100, 100, 100 |
+
+So both miss 99% on three seeds of eight. The test is unchanged. The new draw was taken out for equal stakes, where silent keys are not cheap, so a node has its old stream there.
+That fixes nothing of this bug. The next change to the draws will meet it again, with a chance of three in eight.
