@@ -56,6 +56,8 @@ pub(crate) struct Snapshot {
     owed_from: Slot,
     /// The slot whose root it is told even if that block is forgotten.
     named: Option<Slot>,
+    /// Whether that is the slot of the start's parent, and that block is gone.
+    is_named_gone: bool,
     page_len: usize,
     forks: Forks,
     schedule: Schedule,
@@ -168,7 +170,8 @@ impl Snapshot {
         }
         let last_gone = reader.start(self.lane).and_then(|start| start.parent);
         let is_named = |it: &BlockRef| Some(it.slot) == self.named && Some(it.slot) <= root;
-        if let Some(gone) = last_gone.filter(|it| is_named(it) && reader.has_forgotten(it.slot)) {
+        let is_gone = |it: &BlockRef| self.is_named_gone || reader.has_forgotten(it.slot);
+        if let Some(gone) = last_gone.filter(|it| is_named(it) && is_gone(it)) {
             events.entry(gone.slot).or_insert_with(|| vec![Event::Rooted(gone)]);
         }
         events.extend(earlier.iter().map(|info| (info.block.slot, Vec::new())));
@@ -389,6 +392,7 @@ impl Replay {
             from,
             owed_from: if resume.has_passed(from) { from.next() } else { from },
             named,
+            is_named_gone: is_told,
             page_len: SMALLEST_PAGE.max(PAGE / source.replays),
             verdicts,
             forks,
@@ -521,6 +525,7 @@ mod tests {
             from: Slot(0),
             owed_from: Slot(0),
             named: None,
+            is_named_gone: false,
             forks: Forks { root: None, blocks: forks },
             schedule: cluster.schedule().clone(),
             judged: Slot(0)..Slot(0),
