@@ -136,7 +136,9 @@ fn script_slot(
         }
         _ => parent,
     };
-    let len = script.draw_len(slot, kind);
+    // A first block has no parent to mislabel, so it is an honest one, of an honest length.
+    let is_spared = cheat.is_none() && matches!(kind, Some(FaultKind::Mislabel {}));
+    let len = script.draw_len(slot, kind.filter(|_| !is_spared));
     let mut scripted =
         ScriptedSlot { slot, leader, parent, len, cheat, versions: Vec::new(), finalized };
     scripted.versions = (0..versions).map(|version| script.identify(&scripted, version)).collect();
