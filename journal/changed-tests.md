@@ -368,8 +368,9 @@ The reader's own changes:
 
 | test | why it changed | what it demands now |
 | --- | --- | --- |
-| The checker's deadline for a report | It demanded `missing` within 3 s from a node that lacks the slot's epoch. Such a node can only guess when the slot begins, which is bug 3015. Four tests of the simulator failed with that fix. | If a fault keeps the epoch from a node on the clock, it owes its answer 1 s after it gets the epoch or a later root, and at most 3 s after the fault. A second reader asked for the last two. `a_node_whose_epoch_is_late_owes_its_answers_within_a_second_of_getting_it` plants a later one. |
+| The checker's deadline for a report | It demanded `missing` within 3 s from a node that lacks the slot's epoch. Such a node can only guess when the slot begins, which is bug 3015. Four tests of the simulator failed with that fix. | If a fault keeps the epoch from a node on the clock, it owes its answer 1 s after it gets the epoch or a later root, and at most 3 s after the fault. A second reader asked for the last two. Nothing is owed if the fault outlasts the run, and neither comes. `a_node_whose_epoch_is_late_owes_its_answers_within_a_second_of_getting_it` plants a later one. |
 | Four tests of `misled_followers` | They put a node behind by a wrong epoch. Since the fix of 3355 it notices, and is not ready, which hid the rule that they test. | The same, on a network that strips the epochs' digests. |
 | `nodes_recover_from_clock_steps_…` | It wanted one repaired block as the sign that the fault had bitten. A clock that is 20 s ahead takes its partners' pushes, and `c58a1831` had one repaired block by chance. | All five blocks of that time are repaired, or at 20 s ahead come by a later wave. |
 | The audit's `test_proofs_travel_down_the_feeds_…` | It demanded that a wrong opening in a forgotten epoch succeed, which is bug 3207. | That opening is refused, the right one succeeds, and the rest is as it was. |
 | `repair_goes_on_within_seconds_…`, which is new | It assumed a grant of under 5 Mbit/s after a fixed time, and failed on other random streams before it had tested anything. | The link stays slow until the grant is that low. |
+| The script of 3505 | Its transport is cut off when it publishes, and since the fix of 3000 that call waits for a peer. | The same, with `return_when_signed`. |

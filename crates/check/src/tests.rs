@@ -818,11 +818,18 @@ mod epochs {
         for (at, broken) in [(8_900 * MILLI, &[][..]), (9_100 * MILLI, &[Concern::Timeliness])] {
             let mut record = usurped();
             entry(&mut record, |it| *it == RecordEvent::Missing { slot: Slot(10) }).at = at;
+            // A root that passes the slot shows that it is over, even to a node without the epoch.
+            assert_eq!(check(&record).silent, 1);
+            let node = bystander(&record);
+            record.parts[0].entries.retain(|it| {
+                it.node != node
+                    || it.at > 8 * SECOND
+                    || !matches!(it.event, RecordEvent::Rooted { .. })
+            });
             expect(&record, broken);
         }
         let mut record = usurped();
         erase(&mut record, |it| *it == RecordEvent::Missing { slot: Slot(10) });
-        erase(&mut record, completes(10));
         assert_eq!(check(&record).silent, 1);
     }
 

@@ -252,6 +252,7 @@ fn every_kind_of_packet_that_waits_for_a_shard_takes_of_one_room_by_its_length()
     // Bug 3602. All that can wait for an opening may be of one shard.
     let mut backlog = Backlog::new(Width::MAX);
     (0..140_000).for_each(|_| backlog.push(Delivery::Order(Order::Handle(set_free.clone()))));
+    assert!(!backlog.is_full());
     assert_eq!((backlog.take().len(), backlog.take_dropped()), (131_072, 0));
 }
 

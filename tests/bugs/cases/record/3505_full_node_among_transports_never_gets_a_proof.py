@@ -27,7 +27,7 @@ def main():
     for data in b"one", b"two":
         start(cheat.kill())
         cut_off(cheat)  # Only because an honest program plays the leader, and would not sign if it saw its first version.
-        block = net.lead(cheat, 10, data=data)
+        block = net.lead(cheat, 10, data=data, is_cut_off=True)
         cut_off()
         holder.read("FetchBlock", id=block).must()
     must(lambda: proofs(holder), "the proof")

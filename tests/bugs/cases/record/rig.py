@@ -242,10 +242,10 @@ class Net:
             "ledger = false" in it.top or it.set_cut([b""] * self.lanes).must()
         return self.nodes
 
-    def lead(self, leader, slot, parent=b"", data=b"block", lane=0, at=None):
+    def lead(self, leader, slot, parent=b"", data=b"block", lane=0, at=None, is_cut_off=False):
         """If slots follow consensus: opens the slot at the running nodes, and publishes in it."""
         for it in at or [it for it in self.nodes if it.process and it.process.poll() is None]:
             it.call("OpenSlot", slot=slot, lane=lane, leader=leader.key).must()
         # A transport would wait for a peer that has opened the slot.
-        is_alone = at == [leader] and "ledger = false" in leader.top
+        is_alone = (is_cut_off or at == [leader]) and "ledger = false" in leader.top
         return leader.publish(slot, parent, data, lane, return_when_signed=is_alone).must()
