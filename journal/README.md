@@ -71,6 +71,7 @@ A *tester* or a *second reader* in these pages is a language model that did not 
 | [witnesses](witnesses.md) | Why is every header logged, and what does that cost? |
 | [the-last-witness](the-last-witness.md) | How can a confirmed version never be forgotten, with bounded queues? |
 | [bookings](bookings.md) | How is a validator kept from signing twice when no file can show that it is the latest? |
+| [guessed-slots](guessed-slots.md) | What may a node do with a slot whose time it can only guess? |
 | [closed-as-limits](closed-as-limits.md) | Which of six bugs that were closed as limits truly have no fix? |
 | [keepers-that-forget](keepers-that-forget.md) | How does a keeper that has lost its file or its time book again safely? |
 | [failover](failover.md) | How does a spare take over safely with no record or fence? |
