@@ -78,3 +78,5 @@ With the store as one log, the test that is expected to fail is `a_version_that_
 
 By [the rule for evidence](../the-last-witness.md), a full disk completes no block without its witness. A version that it only received is reported as unsaved, and is saved if room comes before a crash.
 The marked test became `a_version_that_came_on_a_full_disk_is_unconfirmed_and_reported_and_is_proved_if_room_comes`.
+
+**After `c58a1831`** its script passes, three times of three, and must now pass. Which of the fixes for full disks did that was not traced. A stalled disk was not tried, so the bug stays open.
