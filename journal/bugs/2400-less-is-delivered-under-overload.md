@@ -20,3 +20,5 @@
 **A wrong guess.** `MEAN_PACKET_BYTES` still has the size of format 6, which is 31 bytes too few. With the true size the test had 65%, and two more tests of `congestion` failed. It is left for the law to correct.
 
 **Under the law** the first run that fails has 79.1%. Single runs of its last builds had 72 to 94%.
+
+**After `c58a1831`** all eleven runs pass, on two random streams, so the test has lost its mark. No cause was found, and the bug stays open without a marked test.

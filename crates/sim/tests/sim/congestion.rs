@@ -74,7 +74,6 @@ fn blocks_are_on_time_under_a_limit_on_packets_that_nobody_declared() {
 
 // Bug 2400.
 #[test]
-#[should_panic(expected = "of 2500000 bytes a second")]
 fn an_overloaded_network_delivers_most_of_what_it_carries_and_says_how_much_that_is() {
     let runs = Vec::from_iter([(1.25, 1)].into_iter().chain((1..=10).map(|seed| (4.0, seed))));
     for ((overload, _), record) in overloads(&runs) {
