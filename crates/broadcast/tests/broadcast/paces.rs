@@ -71,9 +71,10 @@ fn repair_goes_on_within_seconds_once_a_very_slow_link_has_mended() {
         }
         let missed = chain.len();
         (net.distance, net.meddler) = (sound, Box::new(|_, _, body| Some(body)));
-        // The backlog has 15 to 40 blocks. Half of it is in after 3.6 s, and all after 4.8 s.
+        // Half of the backlog is in after 3.6 s, and all after 4 s.
         let backlog = missed - completed(&net, &chain);
-        for (slots, most_left) in [(mended..mended + 9, backlog / 2), (mended + 9..mended + 12, 0)]
+        assert!(backlog >= 15, "only {backlog} blocks were missed");
+        for (slots, most_left) in [(mended..mended + 9, backlog / 2), (mended + 9..mended + 10, 0)]
         {
             for slot in slots.filter(|it| it % 8 != LAGGARD as u64) {
                 chain.push(net.publish(slot, chain.last().copied(), &bytes(300_000, slot)));
