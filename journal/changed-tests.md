@@ -372,7 +372,8 @@ The reader's own changes:
 | Four tests of `misled_followers` | They put a node behind by a wrong epoch. Since the fix of 3355 it notices, and is not ready, which hid the rule that they test. | The same, on a network that strips the epochs' digests. |
 | `nodes_recover_from_clock_steps_…` | It wanted one repaired block as the sign that the fault had bitten. A clock that is 20 s ahead takes its partners' pushes, and `c58a1831` had one repaired block by chance. | All five blocks of that time are repaired, or at 20 s ahead come by a later wave. |
 | The audit's `test_proofs_travel_down_the_feeds_…` | It demanded that a wrong opening in a forgotten epoch succeed, which is bug 3207. | That opening is refused, the right one succeeds, and the rest is as it was. |
-| `repair_goes_on_within_seconds_…`, which is new | It assumed a grant of under 5 Mbit/s after a fixed time, and failed on other random streams before it had tested anything. | The link stays slow until the grant is that low, so the backlog has 15 to 40 blocks. **The bound is looser:** half of them in nine slots and all in twelve, where it was all in nine. Two of five streams need ten. No second reader has seen this bound. |
+| `repair_goes_on_within_seconds_…`, which is new | It assumed a grant of under 5 Mbit/s after a fixed time, and failed on other random streams before it had tested anything. | The link stays slow until the grant is that low, so the backlog has 15 to 40 blocks. **The bound is looser:** half of them in nine slots and all in ten, where it was all in nine. Two of five streams need ten, and a second reader asked for no more. Without the fix, 18 of 22 are left after nine. |
 | The script of 3505 | Its transport is cut off when it publishes, and since the fix of 3000 that call waits for a peer. | The same, with `return_when_signed`. |
-| `slots_that_fall_due_under_a_mistyped_start_…`, which is new | It demanded that repair bring an overdue block before its slot is reported. That is a race, which two of five streams lose. | The three empty slots are reported, that one may be, and its block is complete. No second reader has seen this. |
+| `slots_that_fall_due_under_a_mistyped_start_…`, which is new | It demanded that repair bring an overdue block before its slot is reported. That is a race, which two of five streams lose. | The three empty slots are reported, that one may be, but not after its block is complete, which it must be. A second reader found that the right answer. |
 | `an_overloaded_network_delivers_most_of_what_it_carries_…` | It was marked for bug 2400, and now passes on its eleven runs. | It must pass. No cause was found or fixed, so the bug stays open. |
+| Five tests that have new names | The fixes of 931, 1497, 3000, 3350 and 3355, whose pages name their successors. | A second reader found four stricter. That of 3350 is narrower by design: only a floor that may have been guessed bars slots that have begun. |

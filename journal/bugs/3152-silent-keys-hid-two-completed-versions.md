@@ -7,4 +7,4 @@
 - **Tests:** `silent_keys_without_stake_hide_no_two_completed_versions`, which has 2 proofs of 20 with the old draw, and the script.
 - **Cost:** A node with little stake is shown half as much, where stakes are uneven.
 - **Wrong first try:** The test sent its versions in a lap, so the nodes relayed them to each other, and it passed without the fix.
-- **What is left:** Two nodes without stake whose old versions no one else holds still meet only by the even half of the draw.
+- **What is left:** Where all stakes are equal the draw is the old one, and leaves out no silent peer ([why](2704-the-search-finds-late-blocks-under-the-law.md)). Two nodes without stake whose old versions no one else holds still meet only by the even half of the draw.
