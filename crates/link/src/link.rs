@@ -34,6 +34,7 @@ use crate::wire::freshness::Freshness;
 use crate::wire::greeting::Greeting;
 use crate::wire::message::Message;
 use crate::wire::nonce::Nonce;
+use crate::wire::stripes::Grant;
 use crate::wire::vote::Topic;
 
 /// A released index rests for the length of a slot and this long. That outlasts any broadcast whose
@@ -355,12 +356,22 @@ impl Link {
         out.clocks.come_back(env, from, &mut message);
         if matches!(
             message,
-            Message::Probe(..) | Message::Wish(..) | Message::PathProbe(..) | Message::Follow(..)
+            Message::Probe(..)
+                | Message::AskLag(_)
+                | Message::Wish(..)
+                | Message::PathProbe(..)
+                | Message::Follow(..)
         ) && !self.admit_probe(from)
         {
             return Err(DropReason::OverBudget);
         }
         let (env, out) = (&self.env, &mut self.out);
+        if let Message::Alive(nonce, challenge, ..) | Message::Grant(nonce, Grant { challenge, .. }) =
+            message
+            && challenge == out.peers.challenge(from, nonce)
+        {
+            out.lags.note_answer(from, nonce);
+        }
         if let Message::Alive(nonce, challenge, _, introduction) = message
             && out.take_introduction(env, from, (nonce, challenge), introduction)
         {
@@ -369,6 +380,13 @@ impl Link {
         match message {
             Message::Clock(refused, reading, process) => {
                 let is_asked = out.ask_again(env, from, refused, (reading, process));
+                is_asked.then_some(()).ok_or(DropReason::Unsolicited)?;
+            }
+            Message::AskLag(nonce) => {
+                out.answer_at_any_address(env, from, &out.lag_message(env, nonce))
+            }
+            Message::Lag(nonce, lag) => {
+                let is_asked = out.lags.note_told(from, nonce, ms(lag.into()));
                 is_asked.then_some(()).ok_or(DropReason::Unsolicited)?;
             }
             Message::PathProbe(nonce, probe) => self.paths.answer(env, out, from, nonce, probe),

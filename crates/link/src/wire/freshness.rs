@@ -98,6 +98,7 @@ impl Freshness {
         let (Message::Request(nonce, _)
         | Message::Vote(nonce, ..)
         | Message::Probe(nonce, _)
+        | Message::AskLag(nonce)
         | Message::Wish(nonce, _)
         | Message::Book(nonce, _)
         | Message::Follow(nonce, _)

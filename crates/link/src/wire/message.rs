@@ -82,6 +82,10 @@ pub enum Message {
     Clock(Nonce, Nonce, ProcessId),
     /// What the sender has had from the receiver.
     Receipt(Receipt),
+    /// A node that lags asks whether the receiver does too.
+    AskLag(Nonce),
+    /// The answer, in milliseconds. A node that lags also adds it to each `Alive` and `Grant`, with their nonce.
+    Lag(Nonce, u16),
     /// Signed headers, to be compared or as part of a proof.
     Shown(Shown),
     /// Echo this, so that I know that datagrams of its length pass.
@@ -176,6 +180,8 @@ const CLOCK: u8 = 13;
 pub(super) const SHOWN: u8 = 14;
 const PART: u8 = 16;
 pub(crate) const RECEIPT: u8 = 17;
+const ASK_LAG: u8 = 18;
+const LAG: u8 = 19;
 const FOLLOW: u8 = 20;
 const OFFER: u8 = 21;
 const ASK_DECIDED: u8 = 22;
@@ -275,6 +281,7 @@ impl Message {
         match self {
             Self::Alive(nonce, ..)
             | Self::Grant(nonce, _)
+            | Self::Lag(nonce, _)
             | Self::Booked(nonce, _)
             | Self::Nothing(nonce)
             | Self::Forgotten(nonce)
@@ -370,6 +377,8 @@ impl Message {
                 receipt.write_to(&mut out);
                 out
             }
+            Self::AskLag(nonce) => [start(ASK_LAG, nonce.0), vec![0; 2]].concat(),
+            Self::Lag(nonce, lag) => [start(LAG, nonce.0), lag.to_le_bytes().into()].concat(),
             Self::Shown(shown) => {
                 let mut out = start(SHOWN, shown.word());
                 shown.write_to(&mut out);
@@ -476,7 +485,7 @@ impl Message {
     /// Whether an encoded message is of a type that this release does not have (W12).
     pub(crate) fn is_unknown(bytes: &[u8]) -> bool {
         let is_known = |kind: u8| {
-            matches!(kind, PROBE..=ASK_RELAY_MAP | CLOCK..=RECEIPT | FOLLOW..=MOVED | STATUS)
+            matches!(kind, PROBE..=ASK_RELAY_MAP | CLOCK..=MOVED | STATUS)
                 || matches!(
                     kind,
                     WISH | GRANT
@@ -501,7 +510,7 @@ impl Message {
     /// The nonce of an encoded probe, request, vote or `Follow`.
     pub(crate) fn asking_nonce(bytes: &[u8]) -> Option<Nonce> {
         let (&kind, mut rest) = bytes.split_first()?;
-        let asks = matches!(kind, PROBE | WISH | BOOK | ASK_RELAY_MAP | VOTE)
+        let asks = matches!(kind, PROBE | ASK_LAG | WISH | BOOK | ASK_RELAY_MAP | VOTE)
             || (Self::flow(bytes) == Flow::Request && kind != TRACE);
         rest.try_get_u64_le().ok().filter(|_| asks).map(Nonce)
     }
@@ -558,6 +567,8 @@ impl Message {
             }
             STATUS => Self::Status(Status::read(Slot(word), rest)?),
             RECEIPT => Self::Receipt(Receipt::read(word, rest)?),
+            ASK_LAG => array(rest).filter(|it| *it == [0; 2]).map(|_| Self::AskLag(nonce))?,
+            LAG => Self::Lag(nonce, rest.try_get_u16_le().ok()?),
             SHOWN => Self::Shown(Shown::read(word, take(rest))?),
             FORGOTTEN => Self::Forgotten(nonce),
             NOTHING => Self::Nothing(nonce),

@@ -1,0 +1,231 @@
+//! A node's *lag*, which is how long datagrams queue on their way to it, and who *stands out* by it (O5).
+//!
+//! A node that queues looks like one that loses, but sending it more only makes it later. So it adds its lag to every
+//! answer to a probe or a wish, and leaders and leaves give no duty to a member that lags far more than most.
+//!
+//! A node cannot tell by itself whether it alone lags, or all do. So while it lags it asks *witnesses*. It draws them by
+//! stake, and so liars gain nothing by making themselves heard. A node that does not lag sends nothing of all this.
+
+#[cfg(test)]
+mod tests;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+
+use crate::cluster::epoch::{Epoch, ValidatorIndex, weighted_quantile};
+use crate::io::counters::Counter;
+use crate::io::env::Env;
+use crate::io::outputs::Outputs;
+use crate::law::FRESH_FOR;
+use crate::policy::STANDING_QUEUE;
+use crate::time::{Time, ms};
+use crate::wire::message::Message;
+use crate::wire::nonce::Nonce;
+
+/// A node tells its greatest lag of this long, since its queue drains as soon as it is spared its duty.
+const PEAK_LIFETIME: Duration = ms(5000);
+/// A period's lag holds for this long, unless another period ends.
+const READING_LIFETIME: Duration = ms(500);
+/// A longer route or a stall raises the delay in one step. A queue raises it by this much twice within this time.
+const RISES: (Duration, Duration) = (ms(12), ms(2000));
+/// A node that lags asks this many witnesses in a period, and goes by no fewer answers than that.
+const WITNESSES: usize = 3;
+/// Queues are about if members with this share of the voice lag.
+const SOME: f64 = 0.05;
+
+/// Whether `lag` stands out beside the `usual` one. A node that tells of none may be just short of a standing queue.
+fn far_exceeds(lag: Duration, usual: Duration) -> bool {
+    lag > 2 * usual.max(STANDING_QUEUE)
+}
+
+/// A question to a witness.
+struct Question {
+    witness: ValidatorIndex,
+    nonce: Nonce,
+    /// This node's peak when it asked. An overload of all would raise a later one beyond every answer.
+    own: Duration,
+    answer: Option<Duration>,
+}
+
+#[derive(Default)]
+pub struct Lags {
+    /// The inward delay in each period of the latest [`PEAK_LIFETIME`], and the lag that it showed. The newest is first.
+    periods: VecDeque<(Time, Duration, Duration)>,
+    /// Those of the latest [`PEAK_LIFETIME`], in order.
+    questions: VecDeque<Question>,
+    /// For each member, the latest question of any kind that it has answered, and the peak that it then told.
+    told: FxHashMap<ValidatorIndex, (Nonce, Duration)>,
+    /// Nobody has told of a lag that counts beyond this time.
+    calm_from: Time,
+    /// The witnesses' median lag, if most of them have lagged under half as long as this node.
+    verdict: Option<Duration>,
+}
+
+/// This node.
+impl Lags {
+    /// How long datagrams now queue on their way to this node. It is zero unless that is a standing queue.
+    pub fn own(&self, now: Time) -> Duration {
+        let latest = self.periods.front().filter(|it| now < it.0 + READING_LIFETIME);
+        latest.map_or(Duration::ZERO, |it| it.2)
+    }
+
+    /// The most that this has lately been.
+    pub fn peak(&self, now: Time) -> Duration {
+        let recent = self.periods.iter().filter(|it| now < it.0 + PEAK_LIFETIME);
+        recent.map(|it| it.2).max().unwrap_or_default()
+    }
+
+    /// Whether this node has lately lagged far more than most of the stake.
+    pub fn has_stood_out(&self, now: Time) -> bool {
+        self.verdict.is_some_and(|usual| far_exceeds(self.peak(now), usual))
+    }
+
+    /// Whether it does so now.
+    pub fn stands_out(&self, now: Time) -> bool {
+        self.verdict.is_some_and(|usual| far_exceeds(self.own(now), usual))
+    }
+
+    fn note_period(&mut self, now: Time, delay: Duration) {
+        let was_queue = !self.own(now).is_zero();
+        self.periods.retain(|it| now < it.0 + PEAK_LIFETIME);
+        self.periods.push_front((now, delay, Duration::ZERO));
+        let steps = self.periods.iter().zip(self.periods.iter().skip(1));
+        let rises = steps
+            .filter(|(later, earlier)| now < later.0 + RISES.1 && later.1 > earlier.1 + RISES.0);
+        if delay > STANDING_QUEUE && (was_queue || rises.count() > 1) {
+            self.periods[0].2 = delay;
+        }
+    }
+
+    /// Weighs the witnesses' answers, of which a cluster with few `others` may have fewer.
+    fn judge(&mut self, now: Time, others: usize) {
+        while self.questions.pop_front_if(|it| now >= it.nonce.time() + PEAK_LIFETIME).is_some() {}
+        let answers = || self.questions.iter().filter_map(|it| Some((it.own, it.answer?)));
+        let count = answers().count();
+        let far_less = answers().filter(|&(own, theirs)| own > 2 * theirs).count();
+        let has_most = count >= WITNESSES.min(others) && 2 * far_less > count;
+        self.verdict = weighted_quantile(answers().map(|it| (it.1, 1)), 2).filter(|_| has_most);
+    }
+}
+
+/// The other members.
+impl Lags {
+    /// The peak that `peer` told in its latest answer, however long ago that was.
+    pub fn last_told_by(&self, peer: ValidatorIndex) -> Duration {
+        self.told.get(&peer).map_or(Duration::ZERO, |it| it.1)
+    }
+
+    /// The ranks of the members of `epoch` that stand out, rising. They have under half of the voice that has been heard.
+    pub fn laggards(&self, env: &Env, epoch: &Epoch) -> Vec<usize> {
+        if env.now >= self.calm_from {
+            return Vec::new();
+        }
+        let heard = self.heard(env, epoch);
+        let quantile = |parts| {
+            let longest_first =
+                heard.iter().map(|it| (std::cmp::Reverse(it.1), (it.2 * 1e9) as u64));
+            weighted_quantile(longest_first, parts).unwrap_or_default().0
+        };
+        // Liars who claim to be prompt lower the median, but neither the worst quarter nor this node's own lag.
+        let usual = quantile(2).max(quantile(4).min(self.peak(env.now)));
+        heard.iter().filter(|it| far_exceeds(it.1, usual)).map(|it| it.0).collect()
+    }
+
+    /// Whether this node or some of the members lag, so that what is missing may only be late.
+    pub fn are_queues_about(&self, env: &Env, epoch: &Epoch) -> bool {
+        let lagging = || self.heard(env, epoch).into_iter().filter(|it| !it.1.is_zero());
+        !self.peak(env.now).is_zero()
+            || (env.now < self.calm_from && lagging().map(|it| it.2).sum::<f64>() > SOME)
+    }
+
+    /// The rank, peak and weight of this node and of each member with stake that has lately answered. They stand in for the
+    /// others evenly, so that a rich one does not outweigh a small sample.
+    fn heard(&self, env: &Env, epoch: &Epoch) -> Vec<(usize, Duration, f64)> {
+        let heard = epoch.staked().iter().enumerate().filter_map(|(rank, member)| {
+            let peak = match Some(member.index) == env.me {
+                true => self.peak(env.now),
+                false => {
+                    self.told.get(&member.index).filter(|it| env.now < it.0.time() + FRESH_FOR)?.1
+                }
+            };
+            Some((rank, peak, epoch.voice(rank)))
+        });
+        let mut heard = Vec::from_iter(heard);
+        let part = (1.0 - heard.iter().map(|it| it.2).sum::<f64>()) / heard.len() as f64;
+        heard.iter_mut().for_each(|it| it.2 += part);
+        heard
+    }
+
+    /// Notes the genuine answer to a probe or a wish. Its sender does not lag, unless it goes on to say so.
+    pub(crate) fn note_answer(&mut self, from: ValidatorIndex, nonce: Nonce) {
+        let told = self.told.entry(from).or_insert((nonce, Duration::ZERO));
+        if nonce.time() > told.0.time() {
+            *told = (nonce, Duration::ZERO);
+        }
+    }
+
+    /// Takes the `peak` of a member, and returns whether its `nonce` is that of a question or of the latest answer.
+    pub(crate) fn note_told(&mut self, from: ValidatorIndex, nonce: Nonce, peak: Duration) -> bool {
+        let peak = if peak > STANDING_QUEUE { peak } else { Duration::ZERO };
+        let is_it = |it: &&mut Question| (it.witness, it.nonce) == (from, nonce);
+        if let Some(question) = self.questions.iter_mut().rev().find(is_it) {
+            question.answer = Some(peak);
+            self.note_answer(from, nonce);
+        }
+        let Some(told) = self.told.get_mut(&from).filter(|it| it.0 == nonce) else { return false };
+        told.1 = peak;
+        if !peak.is_zero() {
+            self.calm_from = self.calm_from.max(nonce.time() + FRESH_FOR);
+        }
+        true
+    }
+
+    pub(crate) fn forget_peer(&mut self, peer: ValidatorIndex) {
+        self.told.remove(&peer);
+        self.questions.retain(|it| it.witness != peer);
+    }
+}
+
+impl Outputs {
+    /// Takes the delay of the period that the law has just ended, and asks witnesses if that is a lag.
+    pub fn measure_lag(&mut self, env: &Env) {
+        if let Some(delay) = self.law.inward_delay() {
+            self.note_delay(env, delay);
+        }
+    }
+
+    fn note_delay(&mut self, env: &Env, delay: Duration) {
+        let epoch = env.cluster.epoch_at(env.now);
+        let has_stake = env.me.and_then(|me| epoch.member(me)).is_some_and(|it| it.stake > 0);
+        self.lags.note_period(env.now, delay);
+        self.lags.judge(env.now, epoch.staked().len() - usize::from(has_stake));
+        if self.lags.own(env.now).is_zero() || !env.is_member() {
+            return;
+        }
+        self.count(Counter::LaggingPeriods);
+        for _ in 0..WITNESSES {
+            let nonce = self.nonce(env);
+            let [high, low] =
+                [0, 1].map(|half| u128::from(self.peers.mac(("witness", nonce.0, half))));
+            let witness = epoch.by_stake(high << 64 | low);
+            if Some(witness) != env.me {
+                let own = self.lags.peak(env.now);
+                self.lags.questions.push_back(Question { witness, nonce, own, answer: None });
+                self.send_unchallenged(env, witness, &Message::AskLag(nonce));
+            }
+        }
+    }
+
+    /// Adds this node's lag, if it has one, to the answer that it has just sent for this `nonce`.
+    pub fn add_lag(&mut self, env: &Env, to: ValidatorIndex, nonce: Nonce) {
+        if !self.lags.peak(env.now).is_zero() {
+            self.send_unchallenged(env, to, &self.lag_message(env, nonce));
+        }
+    }
+
+    pub(crate) fn lag_message(&self, env: &Env, nonce: Nonce) -> Message {
+        Message::Lag(nonce, self.lags.peak(env.now).as_millis().try_into().unwrap_or(u16::MAX))
+    }
+}
