@@ -12,9 +12,9 @@ use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::time::{Time, ms};
 use kestrel_link::wire::message::{ANY_SET, Message, Request};
 use kestrel_link::wire::nonce::Nonce;
-use kestrel_shred::{BlockRef, Header, Slot};
+use kestrel_shred::{BlockRef, Header, SetId, Slot};
 
-/// How long the leader goes on asking. That leaves peers the time to repair a wave that was lost.
+/// How long the leader goes on asking after its last shred, or after a peer has last gained shreds by repair. That leaves peers the time to repair a wave that was lost.
 const PATIENCE: Duration = ms(3000);
 
 /// Relays may be far behind the leader, so twice the time that the network needs for the block is added, up to this.
@@ -36,6 +36,10 @@ struct Search {
     /// The sum of the pauses. The time for which this process does not run is not held against the peers.
     waited: Duration,
     patience: Duration,
+    /// The value of `waited` when a peer last got nearer to the block.
+    gained_at: Duration,
+    /// The most shreds that each peer has held of each of the block's sets, when it asked this node for more.
+    held: BTreeMap<(ValidatorIndex, SetId), usize>,
     ask_at: Time,
 }
 
@@ -64,9 +68,27 @@ impl Holders {
         peers.sort_unstable();
         let nearest = peers.iter().take(NEAREST).map(|&(.., peer)| peer).collect();
         let patience = PATIENCE + (2 * time).min(MOST_FOR_RELAYS);
+        let (waited, held, ask_at) = (Duration::ZERO, BTreeMap::new(), env.now);
         let search =
-            Search { nearest, turns: 0, waited: Duration::ZERO, patience, ask_at: env.now };
+            Search { nearest, turns: 0, waited, patience, gained_at: waited, held, ask_at };
         self.searches.insert(block, search);
+    }
+
+    /// Notes that `peer` asks for more of a set that this node has, and `held` so many of its shreds. Repair gets only a part
+    /// of a link, and may take many times the block's own time. A peer that gains nothing cannot prolong the search.
+    pub(crate) fn note_repair(
+        &mut self,
+        peer: ValidatorIndex,
+        slot: Slot,
+        set: SetId,
+        held: usize,
+    ) {
+        for (_, search) in self.searches.iter_mut().filter(|(block, _)| block.slot == slot) {
+            if search.held.get(&(peer, set)).is_none_or(|&most| most < held) {
+                search.held.insert((peer, set), held);
+                search.gained_at = search.waited;
+            }
+        }
     }
 
     pub(crate) fn next_deadline(&self) -> Time {
@@ -75,7 +97,9 @@ impl Holders {
 
     /// Sends the requests that are due, and gives up the searches that have lasted long enough.
     pub(crate) fn tick(&mut self, Link { env, out, .. }: &mut Link) {
-        let is_over = |_: &_, it: &mut Search| it.ask_at <= env.now && it.waited >= it.patience;
+        let is_over = |_: &_, it: &mut Search| {
+            it.ask_at <= env.now && it.waited >= it.gained_at + it.patience
+        };
         self.outcomes
             .extend(self.searches.extract_if(.., is_over).map(|(block, _)| Err(block.slot)));
         for (&block, search) in self.searches.iter_mut().filter(|(_, it)| it.ask_at <= env.now) {

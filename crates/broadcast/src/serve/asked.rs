@@ -81,6 +81,12 @@ impl Asked {
         Some(set)
     }
 
+    /// That set, and how many of its shreds the peer has.
+    pub(crate) fn progress(&self) -> Option<(SetId, usize)> {
+        let Wanted::Shreds { set, held, .. } = self.wanted else { return None };
+        Some((set, held.count()))
+    }
+
     /// The set at which the answer begins, unless the peer asks for the tail of whatever block the slot has.
     pub fn named_set(&self) -> Option<SetId> {
         match self.wanted {

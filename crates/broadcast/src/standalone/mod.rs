@@ -318,7 +318,7 @@ impl Standalone {
     }
 
     /// Finds out whether a peer has all of a block that was [sent](Event::Sent). [`Event::Reached`] or [`Event::Failed`]
-    /// follows within about 3 s and twice the time that the network needs for the block.
+    /// follows within about 3 s and twice the time that the network needs for the block, unless peers are still repairing it.
     pub fn seek_holder(&mut self, now: Time, block: BlockRef) {
         let largest = self.link.env.cluster.max_block_bytes(block.slot) as u64;
         let len = self.block(block).map_or(largest, |(info, _)| info.len.into());
@@ -426,6 +426,7 @@ impl Standalone {
                 Output::Sent(block) => events.push_back(Event::Sent(block)),
                 Output::Failed(slot, why) => events.push_back(Event::Failed(slot, why)),
                 Output::Asked(asked) => {
+                    self.note_repair(&asked);
                     let excerpt = self.excerpt(&asked);
                     self.events.push_back(Event::Asked(asked, excerpt));
                 }
@@ -450,6 +451,15 @@ impl Standalone {
                 | Output::Received(_)
                 | Output::Link(_) => {}
             }
+        }
+    }
+
+    fn note_repair(&mut self, asked: &Asked) {
+        let (assembly, slot) = (&self.broadcast.ingest.assembly, asked.slot);
+        let is_known =
+            |set| self.memory.set(set).is_some() || assembly.find(slot, None, set).is_some();
+        if let Some((set, held)) = asked.progress().filter(|&(set, _)| is_known(set)) {
+            self.broadcast.holders.note_repair(asked.ticket.peer, slot, set, held);
         }
     }
 
