@@ -51,6 +51,9 @@ struct Args {
     loss: f64,
     #[arg(long, default_value_t = 0)]
     round_trip_ms: u64,
+    /// Half of the datagrams take this much longer.
+    #[arg(long, default_value_t = 0)]
+    detour_us: u64,
     /// A bottleneck of which the nodes are not told, and the length of its queue.
     #[arg(long, default_value_t = 0.0)]
     bottleneck_mbit: f64,
@@ -103,8 +106,11 @@ fn start(args: &Args) -> ([Transport; 2], Option<Relay>) {
         delay: Duration::from_millis(args.round_trip_ms) / 2,
         mbit: args.bottleneck_mbit,
         queue: Duration::from_millis(args.queue_ms),
+        detour: Duration::from_micros(args.detour_us),
+        is_apart: false,
     };
-    let is_plain = path.loss == 0.0 && path.delay.is_zero() && path.mbit == 0.0;
+    let is_plain =
+        path.loss == 0.0 && path.delay.is_zero() && path.mbit == 0.0 && path.detour.is_zero();
     let relay = (!is_plain).then(|| Relay::start(bound, path, |_| {}));
     let listed = relay.as_ref().map_or(bound, |it| it.addresses);
     let nowhere = (2..args.members)

@@ -19,29 +19,52 @@ use crate::limits::{
 };
 use crate::link::Link;
 use crate::peers::{self, Peer};
+use crate::process::Process;
 use crate::room::Pool;
 use crate::serve::serve;
 use crate::tls;
 use crate::wire::{ENDED, REFUSED, Stream};
 
+/// Which of a peer's processes has dialled a connection, if it has said, and when that was first heard.
+#[derive(Clone, Copy)]
+struct Dialler {
+    process: Option<Process>,
+    heard_at: Instant,
+}
+
+impl Dialler {
+    fn has_replaced(self, other: Self) -> bool {
+        self.process.zip(other.process).is_some_and(|(new, old)| new != old)
+            && self.heard_at > other.heard_at
+    }
+}
+
 /// Each peer's connections, the oldest first.
 #[derive(Default)]
-pub struct Accepted(Mutex<HashMap<PublicKey, VecDeque<Connection>>>);
+pub struct Accepted(Mutex<HashMap<PublicKey, VecDeque<(Connection, Dialler)>>>);
 
 impl Accepted {
-    fn add(&self, peer: PublicKey, connection: Connection) {
+    /// The calls of a peer's earlier process have failed by now. Its connections are closed, so that what is left of
+    /// those calls cannot come after the messages of its successor.
+    fn add(&self, peer: PublicKey, connection: Connection, dialler: Dialler) {
         let mut by_peer = self.0.lock();
         let open = by_peer.entry(peer).or_default();
-        if open.len() == CONNECTIONS_PER_PEER {
-            open.pop_front().inspect(|oldest| oldest.close(ENDED, b"replaced"));
+        if open.iter().any(|(_, it)| it.has_replaced(dialler)) {
+            return connection.close(ENDED, b"replaced");
         }
-        open.push_back(connection);
+        while let Some((old, _)) = (open.iter().position(|(_, it)| dialler.has_replaced(*it)))
+            .or((open.len() == CONNECTIONS_PER_PEER).then_some(0))
+            .and_then(|place| open.remove(place))
+        {
+            old.close(ENDED, b"replaced");
+        }
+        open.push_back((connection, dialler));
     }
 
     fn remove(&self, peer: PublicKey, connection: &Connection) {
         let mut by_peer = self.0.lock();
         let open = by_peer.entry(peer).or_default();
-        open.retain(|it| it.stable_id() != connection.stable_id());
+        open.retain(|(it, _)| it.stable_id() != connection.stable_id());
         if open.is_empty() {
             by_peer.remove(&peer);
         }
@@ -54,7 +77,7 @@ pub async fn accept(hub: Arc<Hub>) {
         (HANDSHAKES.map(Pool::new), Arc::new(Semaphore::new(UNPROVEN_HANDSHAKES)));
     while let Some(incoming) = hub.endpoint.accept().await {
         let from = incoming.remote_address();
-        let (class, _) = hub.socket.look_up(from);
+        let (class, _) = hub.socket.addresses.look_up(from);
         if incoming.remote_address_validated() {
             match proven[class as usize].try_take_one(origin(from, class)) {
                 Some(place) => drop(tokio::spawn(admit(hub.clone(), incoming, place))),
@@ -84,7 +107,9 @@ fn origin(from: SocketAddr, class: Class) -> SocketAddr {
 
 /// Holds `place` until the caller is known, and then serves it for as long as it is the same peer.
 async fn admit(hub: Arc<Hub>, incoming: Incoming, place: impl Send + 'static) {
-    let rested_at = Instant::now() + LEAST_HANDSHAKE;
+    let dialler =
+        Dialler { process: Process::of(&incoming.orig_dst_cid()), heard_at: Instant::now() };
+    let rested_at = dialler.heard_at + LEAST_HANDSHAKE;
     let introduce = async {
         let connection = incoming.await.ok()?;
         let caller = tls::caller(&connection);
@@ -106,23 +131,21 @@ async fn admit(hub: Arc<Hub>, incoming: Incoming, place: impl Send + 'static) {
         drop(place);
     });
     let Ok(Some((connection, peer, identify))) = introduced else { return };
-    hub.accepted.add(peer.name, connection.clone());
+    hub.accepted.add(peer.name, connection.clone(), dialler);
     let outdated =
         peers::until(hub.rosters.clone(), |it| (identify(it) != Some(peer)).then_some(()));
-    let serving = async {
-        tokio::select! {
-            biased;
-            _ = outdated => connection.close(ENDED, b"no longer that peer"),
-            () = serve_streams(&hub, &connection, peer) => {}
-        }
-    };
-    hub.socket.ranking(connection.remote_address(), peer.class, serving).await;
+    let _ranking = hub.socket.addresses.rank(connection.remote_address(), peer.class);
+    tokio::select! {
+        biased;
+        _ = outdated => connection.close(ENDED, b"no longer that peer"),
+        () = serve_streams(&hub, &connection, peer) => {}
+    }
     hub.accepted.remove(peer.name, &connection);
 }
 
 async fn serve_streams(hub: &Arc<Hub>, connection: &Connection, peer: Peer) {
     connection.set_max_concurrent_bi_streams(STREAMS[peer.class as usize].into());
-    let link = Link::new(connection.clone());
+    let link = Link::new(connection.clone(), None);
     while let Ok(ends) = connection.accept_bi().await {
         tokio::spawn(serve(hub.clone(), peer, Stream::new(link.clone(), ends)));
     }

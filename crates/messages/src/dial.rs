@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use kestrel_node::{PublicKey, Topic};
 use parking_lot::Mutex;
-use quinn::{ClientConfig, Connection, ConnectionError};
+use quinn::{ClientConfig, ConnectionError};
 use tokio::sync::watch;
 use tokio::time::sleep_until;
 
@@ -82,8 +82,8 @@ async fn keep(hub: Arc<Hub>, route: Route, outcome: watch::Sender<Outcome>) {
     let outdated = peers::until(hub.rosters.clone(), is_outdated);
     let live = async {
         let made = connect(&hub, route.address, route.claim, Some(route.transport_key)).await.map(
-            |connection| Outgoing {
-                link: Link::new(connection),
+            |link| Outgoing {
+                link,
                 turns: Turns::new(FIRST_CALLS, FURTHER_CALLS[route.class as usize]).into(),
             },
         );
@@ -112,14 +112,17 @@ pub async fn connect(
     address: SocketAddr,
     claim: Claim,
     expected: Option<PublicKey>,
-) -> Result<Connection, ConnectionError> {
+) -> Result<Arc<Link>, ConnectionError> {
     let roster = hub.rosters.borrow().clone();
     let mut config = ClientConfig::new(tls::client(&roster, expected));
     config.transport_config(hub.dialling.clone());
     drop(roster);
+    let first_id = hub.process.first_id();
+    config.initial_dst_cid_provider(Arc::new(move || first_id));
+    let target = hub.socket.targets.add(address, first_id);
     // This fails if the node is stopping, or if the address is one to which nobody can send.
     let connecting = hub.endpoint.connect_with(config, address, &claim.to_name());
-    connecting.or(Err(ConnectionError::TimedOut))?.await
+    Ok(Link::new(connecting.or(Err(ConnectionError::TimedOut))?.await?, Some(target)))
 }
 
 async fn idle(hub: &Hub, route: Route) {

@@ -13,7 +13,6 @@ use parking_lot::Mutex;
 use quinn::congestion::ControllerFactory;
 use quinn::{Endpoint, EndpointConfig, ServerConfig, TokioRuntime, TransportConfig, VarInt};
 use quinn_proto::HashedConnectionIdGenerator;
-use ring::hmac;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::{Notify, watch};
 
@@ -24,6 +23,8 @@ use crate::limits::{
     CONNECTION_WINDOW, DATAGRAM_BYTES, KEEP_ALIVE, QUEUED_DATAGRAMS, SILENCE, STREAM_WINDOW,
 };
 use crate::order::UnderWay;
+use crate::process::Process;
+use crate::resets::Resetter;
 use crate::room::Room;
 use crate::socket::Socket;
 use crate::stats::Counters;
@@ -45,6 +46,7 @@ pub type Controllers = Arc<dyn ControllerFactory + Send + Sync>;
 
 pub struct Hub {
     pub runtime: Handle,
+    pub process: Process,
     pub endpoint: Endpoint,
     pub socket: Arc<Socket>,
     pub rosters: watch::Receiver<Roster>,
@@ -93,8 +95,8 @@ impl Hub {
         let id_key = u64::from_le_bytes(*id_key.expose());
         let ids = move || HashedConnectionIdGenerator::from_key(id_key);
 
-        let mut config =
-            EndpointConfig::new(Arc::new(hmac::Key::new(hmac::HMAC_SHA256, reset_key.expose())));
+        let resetter = Arc::new(Resetter::new(reset_key.expose()));
+        let mut config = EndpointConfig::new(resetter.clone());
         config.cid_generator(move || Box::new(ids())).supported_versions(vec![1]);
         // A packet with the fixed bit clear would be taken for one of Kestrel's.
         config.grease_quic_bit(false).min_reset_interval(Duration::from_micros(500));
@@ -107,11 +109,12 @@ impl Hub {
         server.transport_config(accepting.into()).max_incoming(QUEUED_DATAGRAMS[2]);
         server.incoming_buffer_size(4 * u64::from(DATAGRAM_BYTES));
 
-        let socket = Arc::new(Socket::new(port, ids()));
-        socket.list_addresses(&roster);
+        let socket = Arc::new(Socket::new(port, ids(), resetter));
+        socket.addresses.list(&roster);
         let runtime = Arc::new(TokioRuntime);
         Ok(Self {
             runtime: Handle::current(),
+            process: Process::draw(),
             endpoint: Endpoint::new_with_abstract_socket(
                 config,
                 Some(server),
@@ -154,7 +157,7 @@ impl Hub {
             let roster = rosters.borrow().clone();
             let edition = Some((roster.edition(), roster.neighbours.clone()));
             if listed != edition {
-                self.socket.list_addresses(&roster);
+                self.socket.addresses.list(&roster);
                 listed = edition;
             }
         }

@@ -31,6 +31,8 @@
 //! | --- | --- |
 //! | `limits` | every bound |
 //! | `peers`, `successors`, `tls` | where a key is, and whose a connection is |
+//! | `process`, `resets` | what a peer's restart does to its calls |
+//! | `header`, `addresses`, `targets` | whose a datagram seems to be |
 //! | `socket`, `budget`, `congestion` | which datagrams are read first, and when one may leave |
 //! | `dial`, `accept` | when connections begin and end |
 //! | `wire`, `link`, `room` | how one message crosses a stream, once there is memory and credit for it |
@@ -38,11 +40,13 @@
 //! | `votes` | which votes go on to followers |
 
 mod accept;
+mod addresses;
 mod budget;
 mod call;
 mod congestion;
 mod dial;
 mod error;
+mod header;
 mod hub;
 mod inbox;
 mod limits;
@@ -50,11 +54,14 @@ mod link;
 mod messenger;
 mod order;
 mod peers;
+mod process;
+mod resets;
 mod room;
 mod serve;
 mod socket;
 mod stats;
 mod successors;
+mod targets;
 mod tls;
 mod votes;
 mod wire;

@@ -11,6 +11,7 @@ use quinn::{Connection, VarInt};
 use tokio::time::{Instant, timeout};
 
 use crate::limits::{CONNECTION_WINDOW, LONG_PATIENCE, SHORT_PATIENCE};
+use crate::targets::Target;
 use crate::wire::Broken;
 
 /// The credit of short traffic goes back in parts of at least this size, as quinn's own does.
@@ -19,6 +20,8 @@ const RETURNED_BYTES: usize = CONNECTION_WINDOW / 8;
 /// Only the messenger's thread uses it.
 pub struct Link {
     pub connection: Connection,
+    /// It has this if this node has dialled it.
+    pub target: Option<Target>,
     /// All the bytes that have been read from its streams, wrapping.
     read: AtomicUsize,
     /// Those of short traffic whose credit has yet to go back.
@@ -26,8 +29,8 @@ pub struct Link {
 }
 
 impl Link {
-    pub fn new(connection: Connection) -> Arc<Self> {
-        Arc::new(Self { connection, read: 0.into(), owed: 0.into() })
+    pub fn new(connection: Connection, target: Option<Target>) -> Arc<Self> {
+        Arc::new(Self { connection, target, read: 0.into(), owed: 0.into() })
     }
 
     /// Lets the peer send `len` bytes more, once.

@@ -3,6 +3,7 @@
 //! The node's threads only put datagrams into one of three bounded lines, by who is known to be at their source. A line is
 //! read only while those before it are empty. Datagrams leave from the messenger's thread, when the [`Budget`] lets them.
 
+use std::collections::VecDeque;
 use std::io::{self, ErrorKind, IoSliceMut};
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::pin::Pin;
@@ -12,18 +13,21 @@ use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 use std::{array, fmt};
 
-use kestrel_node::quic::{Port, Roster};
-use parking_lot::{Mutex, RwLock};
+use kestrel_node::quic::Port;
+use parking_lot::Mutex;
 use quinn::udp::{RecvMeta, Transmit};
 use quinn::{AsyncUdpSocket, ConnectionId, ConnectionIdGenerator, UdpPoller};
 use quinn_proto::HashedConnectionIdGenerator;
-use rustc_hash::FxHashMap;
 use tokio::sync::mpsc;
 use tokio::time::{Sleep, sleep_until};
 
+use crate::addresses::{Addresses, mapped, plain};
 use crate::budget::{Budget, Reading};
+use crate::header;
 use crate::limits::{Class, DATAGRAM_BYTES, QUEUED_DATAGRAMS};
 use crate::peers::OWN_ADDRESS;
+use crate::resets::Resetter;
+use crate::targets::Targets;
 
 /// What IPv6 and UDP add to each datagram.
 const IP_UDP_BYTES: usize = 48;
@@ -37,15 +41,6 @@ struct Datagram {
     bytes: Box<[u8]>,
 }
 
-/// Who is at each address. It only ranks datagrams, and proves nothing.
-#[derive(Default)]
-struct Addresses {
-    /// The roster's, each with the address of this machine from which to send there.
-    listed: FxHashMap<SocketAddr, (Class, Option<IpAddr>)>,
-    /// One entry for each open connection from any other, as when a validator is behind NAT.
-    callers: FxHashMap<SocketAddr, Vec<Class>>,
-}
-
 /// The lines in which the readers of one class wait for the link, each in turn. Only the first of the `long` bodies stands
 /// among `all`, so a short one waits for one part of one long body at most.
 #[derive(Default)]
@@ -57,7 +52,11 @@ struct Readers {
 pub struct Socket {
     port: Arc<Port>,
     ids: HashedConnectionIdGenerator,
-    addresses: RwLock<Addresses>,
+    resetter: Arc<Resetter>,
+    pub addresses: Addresses,
+    pub targets: Targets,
+    /// The [copies](Targets::trace) of the datagram that was read last.
+    copies: Mutex<VecDeque<Datagram>>,
     /// Both are by [`Class`].
     lines: [mpsc::Sender<Datagram>; 3],
     line_ends: Mutex<[mpsc::Receiver<Datagram>; 3]>,
@@ -77,34 +76,21 @@ impl fmt::Debug for Socket {
     }
 }
 
-/// An IPv4 address as such, even if it came in the form of an IPv6 one.
-fn plain(address: SocketAddr) -> SocketAddr {
-    match address.ip().to_canonical() {
-        ip @ IpAddr::V4(_) => (ip, address.port()).into(),
-        IpAddr::V6(_) => address,
-    }
-}
-
-/// The reverse, since quinn is told that the socket is one for IPv6.
-fn mapped(address: SocketAddr) -> SocketAddr {
-    match address {
-        SocketAddr::V4(it) => (it.ip().to_ipv6_mapped(), it.port()).into(),
-        SocketAddr::V6(_) => address,
-    }
-}
-
 fn reading(port: &Port, node_bytes: &AtomicU64) -> Reading {
     let (bits_per_second, node_bytes) = (port.link_rate.load(Relaxed), node_bytes.load(Relaxed));
     Reading { at: Instant::now(), bits_per_second, node_bytes }
 }
 
 impl Socket {
-    /// `ids` must be like the generator that the endpoint uses.
-    pub fn new(port: Arc<Port>, ids: HashedConnectionIdGenerator) -> Self {
+    /// `ids` must be like the generator that the endpoint uses, and `resetter` must be its own.
+    pub fn new(port: Arc<Port>, ids: HashedConnectionIdGenerator, resetter: Arc<Resetter>) -> Self {
         let channels = QUEUED_DATAGRAMS.map(mpsc::channel);
         Self {
             ids,
-            addresses: RwLock::default(),
+            resetter,
+            addresses: Addresses::default(),
+            targets: Targets::default(),
+            copies: Mutex::default(),
             lines: array::from_fn(|class| channels[class].0.clone()),
             line_ends: channels.map(|(_, end)| end).into(),
             overflows: 0.into(),
@@ -116,53 +102,42 @@ impl Socket {
         }
     }
 
-    pub fn list_addresses(&self, Roster { cluster, now, neighbours, .. }: &Roster) {
-        let guests = neighbours.iter().map(|it| (it.address, (Class::Guest, it.asked_at)));
-        let members = cluster.known().filter(|&it| cluster.hears(it, *now));
-        let members = members.map(|it| cluster.address(it, *now)).chain([OWN_ADDRESS]);
-        let all = guests.chain(members.map(|address| (address, (Class::Member, None))));
-        let mut listed = all.map(|(address, who)| (plain(address), who)).collect();
-        std::mem::swap(&mut self.addresses.write().listed, &mut listed);
-    }
-
-    /// Ranks `address` as one of `class` while `work` runs.
-    pub async fn ranking(&self, address: SocketAddr, class: Class, work: impl Future<Output = ()>) {
-        let address = plain(address);
-        self.addresses.write().callers.entry(address).or_default().push(class);
-        work.await;
-        let callers = &mut self.addresses.write().callers;
-        let classes = callers.entry(address).or_default();
-        classes.iter().position(|&it| it == class).map(|place| classes.swap_remove(place));
-        if classes.is_empty() {
-            callers.remove(&address);
-        }
-    }
-
-    /// Who is at `address`, and from which address of this machine it must be sent to.
-    pub fn look_up(&self, address: SocketAddr) -> (Class, Option<IpAddr>) {
-        let (addresses, address) = (self.addresses.read(), plain(address));
-        addresses.listed.get(&address).copied().unwrap_or_else(|| {
-            let best = addresses.callers.get(&address).and_then(|it| it.iter().min());
-            (best.copied().unwrap_or(Class::Stranger), None)
-        })
-    }
-
     /// Queues a datagram, unless it is plainly none of this endpoint's, or its line is full. It never waits.
     pub fn offer(&self, from: SocketAddr, at: Option<IpAddr>, bytes: &[u8]) -> bool {
-        let (class, _) = self.look_up(from);
+        let (class, _) = self.addresses.look_up(from);
         let is_plausible = match bytes {
             _ if bytes.len() > DATAGRAM_BYTES.into() => false,
             [0xc0..=0xff, version @ ..] => version.starts_with(&[0, 0, 0, 1]),
             // A peer that has restarted says so in a datagram with a random id.
             _ if class != Class::Stranger => true,
-            _ => (bytes.get(1..=self.ids.cid_len()))
-                .is_some_and(|id| self.ids.validate(&ConnectionId::new(id)).is_ok()),
+            _ => header::short_id(bytes).is_some_and(|id| self.has_issued(id)),
         };
         is_plausible && {
             let place = self.lines[class as usize].try_reserve();
-            let queued = place.map(|it| it.send(Datagram { from, at, bytes: bytes.into() }));
+            let queued =
+                place.map(|it| it.send(Datagram { from: plain(from), at, bytes: bytes.into() }));
             queued.inspect_err(|_| _ = self.overflows.fetch_add(1, Relaxed)).is_ok()
         }
+    }
+
+    fn has_issued(&self, id: header::Id) -> bool {
+        self.ids.validate(&ConnectionId::new(&id)).is_ok()
+    }
+
+    /// The next datagram for quinn: a copy of the last, or else one that is `queued`.
+    fn next(&self, queued: impl FnOnce() -> Option<Datagram>) -> Option<Datagram> {
+        let mut copies = self.copies.lock();
+        let next = copies.pop_front().or_else(|| {
+            queued().inspect(|Datagram { from, at, bytes }| {
+                let copy =
+                    |from| copies.push_back(Datagram { from, at: *at, bytes: bytes.clone() });
+                self.targets.trace(&self.addresses, (*from, bytes), copy);
+            })
+        })?;
+        if header::short_id(&next.bytes).is_some_and(|id| !self.has_issued(id)) {
+            self.targets.note_reset(next.from, &next.bytes);
+        }
+        Some(next)
     }
 
     /// Waits until `bytes` more may be read from a stream. Flow control then holds the senders to what the link has left.
@@ -179,17 +154,20 @@ impl Socket {
 
     /// Sends, or else says when to try again.
     fn send(&self, transmit: &Transmit) -> Result<(), Instant> {
-        let (to, bytes) = (plain(transmit.destination), transmit.contents);
+        let reset = self.resetter.stamp(transmit.contents);
+        let (to, bytes) =
+            (plain(transmit.destination), reset.as_deref().unwrap_or(transmit.contents));
         let datagram_len = transmit.segment_size.unwrap_or(bytes.len()).max(1);
         if to == OWN_ADDRESS {
             bytes.chunks(datagram_len).for_each(|it| _ = self.offer(to, None, it));
             return Ok(());
         }
-        let (class, asked_at) = self.look_up(to);
+        let (class, asked_at) = self.addresses.look_up(to);
         let on_wire = bytes.len() + bytes.len().div_ceil(datagram_len) * IP_UDP_BYTES;
         self.sending.lock().take(reading(&self.port, &self.port.sent_bytes), class, on_wire)?;
         let has_left = self.port.send(to, asked_at.or(transmit.src_ip), bytes, datagram_len);
-        has_left.then_some(()).ok_or_else(|| Instant::now() + FULL_SOCKET_PAUSE)
+        let note = || self.targets.note_sent(to, bytes.chunks(datagram_len));
+        has_left.then(note).ok_or_else(|| Instant::now() + FULL_SOCKET_PAUSE)
     }
 }
 
@@ -211,21 +189,25 @@ impl AsyncUdpSocket for Socket {
         metas: &mut [RecvMeta],
     ) -> Poll<io::Result<usize>> {
         let (mut lines, mut count) = (self.line_ends.lock(), 0);
-        for (buffer, meta) in buffers.iter_mut().zip(metas) {
-            let next = lines.iter_mut().find_map(|line| match line.try_recv() {
-                Ok(datagram) => Some(datagram),
-                Err(_) if count > 0 => None,
-                Err(_) => match line.poll_recv(context) {
-                    Poll::Ready(datagram) => datagram,
-                    Poll::Pending => None,
-                },
-            });
-            let Some(Datagram { from, at, bytes }) = next else { break };
+        for (buffer, meta) in buffers.iter_mut().zip(&mut *metas) {
+            let queued = || {
+                lines.iter_mut().find_map(|line| match line.try_recv() {
+                    Ok(datagram) => Some(datagram),
+                    Err(_) if count > 0 => None,
+                    Err(_) => match line.poll_recv(context) {
+                        Poll::Ready(datagram) => datagram,
+                        Poll::Pending => None,
+                    },
+                })
+            };
+            let Some(Datagram { from, at, bytes }) = self.next(queued) else { break };
             let len = bytes.len();
             buffer[..len].copy_from_slice(&bytes);
             *meta = RecvMeta { addr: mapped(from), len, stride: len, ecn: None, dst_ip: at };
             count += 1;
         }
+        let batch = buffers.iter().zip(&metas[..count]);
+        self.resetter.note_batch(batch.map(|(buffer, meta)| &buffer[..meta.len]));
         if count == 0 { Poll::Pending } else { Poll::Ready(Ok(count)) }
     }
 

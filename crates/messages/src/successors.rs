@@ -78,9 +78,9 @@ pub fn look_for(hub: &Arc<Hub>, to: PublicKey) {
 }
 
 async fn ask(hub: Arc<Hub>, address: SocketAddr, claim: Claim) {
-    let proved = dial::connect(&hub, address, claim, None).await.ok().and_then(|connection| {
-        connection.close(ENDED, b"");
-        tls::proved_key(&connection)
+    let proved = dial::connect(&hub, address, claim, None).await.ok().and_then(|link| {
+        link.connection.close(ENDED, b"");
+        tls::proved_key(&link.connection)
     });
     hub.successors.0.lock().upstreams.insert(address, Upstream { proved, is_being_asked: false });
 }

@@ -23,6 +23,7 @@ use tokio::time::{Instant, timeout};
 use crate::limits::{LONG_PATIENCE, MAX_MESSAGE_BYTES, SHORT_BYTES};
 use crate::link::Link;
 use crate::peers::Peer;
+use crate::resets::Trail;
 use crate::room::{Held, Room};
 use crate::socket::Socket;
 
@@ -79,7 +80,7 @@ pub struct Stream {
     pub link: Arc<Link>,
     pub send: SendStream,
     recv: RecvStream,
-    /// If a whole body has been handed to QUIC, and may have been kept: the datagrams that the connection had sent before.
+    /// If a whole body has been handed to QUIC, and may have been kept: how many datagrams had left for the peer before.
     written_after: Option<u64>,
 }
 
@@ -90,15 +91,14 @@ impl Stream {
 
     /// Whether the peer may have kept the body, now that the connection has ended for this reason.
     pub fn may_have_arrived(&self, why: &ConnectionError) -> bool {
-        // Only a process that does not know the connection resets it. If no more than one datagram has left since the
-        // body was written, then that or an earlier one has met this process, and so none has met the one before.
-        let has_met_successor = |before| self.datagrams_sent() <= before + 1;
+        let has_met_successor = |sent| self.trail(|it| it.was_unknown_after(sent));
         self.written_after
             .is_some_and(|it| !(*why == ConnectionError::Reset && has_met_successor(it)))
     }
 
-    fn datagrams_sent(&self) -> u64 {
-        self.link.connection.stats().udp_tx.datagrams
+    /// Only a caller asks whether a body has arrived, so an accepted connection needs no trail.
+    fn trail<T: Default>(&self, read: impl FnOnce(&Trail) -> T) -> T {
+        self.link.target.as_ref().map(|it| it.trail(read)).unwrap_or_default()
     }
 
     pub async fn read_exact(&mut self, bytes: &mut [u8]) -> Result<(), Broken> {
@@ -200,7 +200,7 @@ impl Stream {
                 Err(_) => return Err(Broken),
             }
         }
-        self.written_after = self.written_after.or_else(|| Some(self.datagrams_sent()));
+        self.written_after = self.written_after.or_else(|| Some(self.trail(Trail::sent)));
         Ok(())
     }
 

@@ -6,7 +6,8 @@ use kestrel_messages::Error;
 use kestrel_node::{EpochSpec, ScheduleKind, SecretKey, Slot, Validator, generate_key};
 
 use crate::followers::{follow, follow_as, start_upstream};
-use crate::rig::{Host, Rig, TOPIC, free_address, heard, run, until};
+use crate::relay::Path;
+use crate::rig::{Host, Rig, TOPIC, free_address, heard, random, run, until};
 
 pub async fn add_epoch(host: &Host, validators: &[Validator]) {
     host.node
@@ -220,6 +221,31 @@ fn validators_that_have_left_take_no_part_of_a_readers_queue_of_votes() {
         until(async || a.node.stats().await.unwrap().votes.topics[&Some(TOPIC)].received == 100)
             .await;
         assert_eq!(votes.next().await.unwrap().bytes, vec![0]);
+        Ok(())
+    });
+}
+
+// Bug 3104.
+#[test]
+fn a_validator_whose_datagrams_come_from_another_address_is_called_also_after_a_crash() {
+    let mut rig = Rig::new(2);
+    let (relay, [a, b]) = rig.start_apart(Path { is_apart: true, ..Path::default() });
+    run(async {
+        let body = random(1 << 20);
+        for (from, to) in [(&a, &b), (&b, &a), (&a, &b)] {
+            to.echo(TOPIC);
+            assert!(from.ask(to.key(), TOPIC, body.clone()).await? == body);
+        }
+        let mut config = rig.config(&rig.keys[1]);
+        config.bind = Some(b.node.address());
+        relay.cut(0, true);
+        b.node.shutdown().await;
+        let b = Host::start(config);
+        b.echo(TOPIC);
+        // The relay must drop the old process's farewell first.
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        relay.cut(0, false);
+        assert_eq!(a.ask(b.key(), TOPIC, "back?").await?, "back?");
         Ok(())
     });
 }

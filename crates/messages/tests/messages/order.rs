@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use futures_util::future::join_all;
+use futures_util::future::{join_all, try_join_all};
 use kestrel_messages::Error;
 use kestrel_node::{Topic, Validator};
 use tokio::time::{sleep, timeout};
@@ -129,6 +129,61 @@ fn a_short_message_reaches_a_peer_that_has_crashed_and_is_back() {
             }
         }
         panic!("every message failed");
+    });
+}
+
+// Bug 3019.
+#[test]
+fn messages_of_many_datagrams_reach_a_peer_that_has_crashed_and_is_back() {
+    let mut rig = Rig::new(2);
+    let (relay, [a, b]) =
+        rig.start_apart(Path { delay: Duration::from_millis(5), ..Path::default() });
+    run(async {
+        b.echo(TOPIC);
+        a.send(b.key(), TOPIC, "first").await?;
+        let mut config = rig.config(&rig.keys[1]);
+        config.bind = Some(b.node.address());
+        relay.cut(0, true);
+        b.node.shutdown().await;
+        let b = Host::start(config);
+        let mut listener = b.listen(TOPIC)?;
+        // The relay must drop the old process's farewell first.
+        sleep(Duration::from_millis(100)).await;
+        relay.cut(0, false);
+        try_join_all((0..5).map(|it| a.send(b.key(), TOPIC, vec![it; 20_000]))).await?;
+        a.send(b.key(), TOPIC, "last").await?;
+        for _ in 0..5 {
+            assert_eq!(listener.next().await?.bytes.len(), 20_000);
+        }
+        assert_eq!(listener.next().await?.bytes, "last");
+        Ok(())
+    });
+}
+
+// Bug 3701.
+#[test]
+fn a_message_of_a_crashed_sender_never_comes_after_one_of_its_successor() {
+    let mut rig = Rig::new(2);
+    rig.file.validators[1].link_mbit = 5;
+    let (relay, [a, b]) = rig.start_apart(Path::default());
+    run(async {
+        let mut listener = b.listen(TOPIC)?;
+        a.send(b.key(), TOPIC, "first").await?;
+        let mut unfinished = Box::pin(a.send(b.key(), TOPIC, random(2 << 20)));
+        let _ = timeout(Duration::from_millis(500), &mut unfinished).await;
+        (0..2).for_each(|to| relay.cut(to, true));
+        a.node.shutdown().await;
+        // The successor goes round the relay, so that nothing resets the old connection.
+        rig.file.validators[1].address = b.node.address();
+        let mut config = rig.config(&rig.keys[0]);
+        config.bind = Some(free_address());
+        let a = Host::start(config);
+        a.send(b.key(), TOPIC, "newer").await?;
+        until(async || b.stats().connections == 1).await;
+        a.send(b.key(), TOPIC, "last").await?;
+        while listener.next().await?.bytes != "newer" {}
+        assert!(listener.next().await?.bytes == "last");
+        Ok(())
     });
 }
 

@@ -14,6 +14,10 @@ pub struct Path {
     /// The bottleneck's speed, or 0 for none, and its longest queue.
     pub mbit: f64,
     pub queue: Duration,
+    /// Half of the datagrams take this much longer.
+    pub detour: Duration,
+    /// Whether the second node's datagrams come from another address than the one at which it is listed.
+    pub is_apart: bool,
 }
 
 /// It stops when it is dropped.
@@ -31,13 +35,14 @@ impl Relay {
         path: Path,
         watch: impl Fn(&[u8]) + Clone + Send + 'static,
     ) -> Self {
-        let sockets = [(); 2].map(|()| Arc::new(UdpSocket::bind("127.0.0.1:0").unwrap()));
+        let sockets = [(); 3].map(|()| Arc::new(UdpSocket::bind("127.0.0.1:0").unwrap()));
         let is_stopped = Arc::new(AtomicBool::new(false));
         let is_cut = Arc::<[AtomicBool; 2]>::default();
-        for to in 0..2 {
-            let (entry, exit) = (sockets[to].clone(), sockets[1 - to].clone());
+        let source = if path.is_apart { 2 } else { 1 };
+        for (to, entry, exit) in [(0, 0, source), (1, 1, 0), (1, 2, 0)] {
+            let (entry, exit) = (sockets[entry].clone(), &sockets[exit]);
             let (is_stopped, is_cut, watch) = (is_stopped.clone(), is_cut.clone(), watch.clone());
-            let (under_way, arriving) = mpsc::channel::<(Instant, Vec<u8>)>();
+            let ways = [(); 2].map(|()| carry(exit.clone(), nodes[to]));
             socket2::SockRef::from(&entry).set_recv_buffer_size(4 << 20).unwrap();
             entry.set_read_timeout(Some(Duration::from_millis(100))).unwrap();
             thread::spawn(move || {
@@ -51,18 +56,14 @@ impl Relay {
                         let micros =
                             if path.mbit > 0.0 { (len + 28) as f64 * 8.0 / path.mbit } else { 0.0 };
                         free_at = free_at.max(now) + Duration::from_secs_f64(micros / 1e6);
-                        let _ = under_way.send((free_at + path.delay, buffer[..len].to_vec()));
+                        let way = u32::from(!path.detour.is_zero() && fastrand::bool());
+                        let due = free_at + path.delay + path.detour * way;
+                        let _ = ways[way as usize].send((due, buffer[..len].to_vec()));
                     }
                 }
             });
-            thread::spawn(move || {
-                for (due, datagram) in arriving {
-                    thread::sleep(due.saturating_duration_since(Instant::now()));
-                    let _ = exit.send_to(&datagram, nodes[to]);
-                }
-            });
         }
-        Self { addresses: sockets.map(|it| it.local_addr().unwrap()), is_stopped, is_cut }
+        Self { addresses: [0, 1].map(|it| sockets[it].local_addr().unwrap()), is_stopped, is_cut }
     }
 
     /// Cuts or mends the way to the node with the index `to`.
@@ -70,6 +71,18 @@ impl Relay {
     pub fn cut(&self, to: usize, is_cut: bool) {
         self.is_cut[to].store(is_cut, Relaxed);
     }
+}
+
+/// Sends each datagram when it is due.
+fn carry(exit: Arc<UdpSocket>, to: SocketAddr) -> mpsc::Sender<(Instant, Vec<u8>)> {
+    let (under_way, arriving) = mpsc::channel::<(Instant, Vec<u8>)>();
+    thread::spawn(move || {
+        for (due, datagram) in arriving {
+            thread::sleep(due.saturating_duration_since(Instant::now()));
+            let _ = exit.send_to(&datagram, to);
+        }
+    });
+    under_way
 }
 
 impl Drop for Relay {
