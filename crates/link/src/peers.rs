@@ -98,6 +98,8 @@ struct Watched {
     answered_for: Time,
     /// When the first probe since then was sent, and how many have been.
     unanswered: Option<(Time, u32)>,
+    /// How much later than usual the second of those was sent, or is to be.
+    repeat_delay: Duration,
     /// The latest last.
     round_trips: ArrayVec<Duration, ROUND_TRIP_SAMPLES>,
     /// The least round trip of a longer time than those cover, and when it expires. Queues that last, such as
@@ -110,6 +112,12 @@ struct Watched {
 }
 
 impl Watched {
+    /// How long after the first unanswered probe the answer to the third is overdue.
+    fn patience(&self) -> Duration {
+        let round_trip = self.round_trips.iter().min().copied();
+        round_trip.unwrap_or(UNKNOWN_ROUND_TRIP) + UNRESPONSIVE_AFTER + self.repeat_delay
+    }
+
     fn queueing(&self) -> Option<Duration> {
         Some(*self.round_trips.last()? - self.fastest.0)
     }
@@ -331,10 +339,37 @@ impl Peers {
         }
     }
 
+    /// When the answer to a probe of `peer` is overdue. That goes by its latest answer, with any queues that it met.
+    pub fn answer_time(&self, peer: ValidatorIndex) -> Duration {
+        let latest = self.watched.get(&peer).and_then(|it| it.round_trips.last().copied());
+        latest.unwrap_or(UNKNOWN_ROUND_TRIP).min(2 * UNKNOWN_ROUND_TRIP) + PROBE_RETRY / 2
+    }
+
+    /// The same as [`Self::probe_due`], if a probe is first repeated only after a `pause`. With the [time for an
+    /// answer](Self::answer_time) as that, a distant peer is sent one probe where it would be sent five.
+    pub fn sparing_probe_due(&self, peer: ValidatorIndex, gap: Duration, pause: Duration) -> Time {
+        let Some(watched) = self.watched.get(&peer) else { return Time(0) };
+        let wait = match watched.unanswered {
+            None => return self.probe_due(peer, gap),
+            Some((_, 2)) => PROBE_RETRY,
+            Some((_, probes)) => pause * (probes.min(1000).pow(2) / 4).max(1),
+        };
+        watched.probed_at + wait.min(gap).max(PROBE_RETRY)
+    }
+
+    /// Notes that the latest probe of `peer` will be repeated only after this `pause`, so that it is not taken for down sooner.
+    pub fn note_pause(&mut self, peer: ValidatorIndex, pause: Duration) {
+        let watched = self.watched.get_mut(&peer);
+        if let Some(watched) = watched.filter(|it| matches!(it.unanswered, Some((_, 1)))) {
+            watched.repeat_delay = pause.saturating_sub(PROBE_RETRY);
+        }
+    }
+
     /// Notes a regular probe, which may ask for a report on the epoch that begins at `report_for`.
     pub fn note_probe(&mut self, peer: ValidatorIndex, nonce: Nonce, report_for: Option<Slot>) {
         let watched = self.watched.entry(peer).or_default();
         let (since, probes) = watched.unanswered.unwrap_or((nonce.time(), 0));
+        watched.repeat_delay = watched.repeat_delay.min(nonce.time() - (since + PROBE_RETRY));
         (watched.probed_at, watched.unanswered) =
             (nonce.time(), Some((since, probes.saturating_add(1))));
         if let Some(first_slot) = report_for.filter(|&slot| slot != watched.report_for) {
@@ -440,6 +475,11 @@ impl Peers {
         self.watched.get(&peer).filter(|it| now < it.reported_at + FRESH_FOR)?.report.as_deref()
     }
 
+    /// When the latest probe that `peer` has answered was sent.
+    pub fn answered_for(&self, peer: ValidatorIndex) -> Time {
+        self.watched.get(&peer).map_or(Time(0), |it| it.answered_for)
+    }
+
     /// Whether the latest probe of `peer` has not been answered.
     pub fn is_awaited(&self, peer: ValidatorIndex) -> bool {
         self.watched.get(&peer).is_some_and(|it| it.unanswered.is_some())
@@ -458,7 +498,7 @@ impl Peers {
     pub fn contact(&self, now: Time, peer: ValidatorIndex) -> Contact {
         let Some(watched) = self.watched.get(&peer) else { return Contact::default() };
         let round_trip = watched.round_trips.iter().min().copied();
-        let patience = round_trip.unwrap_or(UNKNOWN_ROUND_TRIP) + UNRESPONSIVE_AFTER;
+        let patience = watched.patience();
         let is_down =
             watched.unanswered.is_some_and(|(since, _)| watched.probed_at > since + patience);
         Contact {
@@ -490,11 +530,9 @@ impl Peers {
         let observe = move |rank: usize| {
             let watched = self.watched.get(&epoch.members()[rank].index);
             let round_trip = watched.and_then(|it| it.round_trips.iter().min().copied());
-            let patience = round_trip.unwrap_or(UNKNOWN_ROUND_TRIP) + UNRESPONSIVE_AFTER + held_up;
+            let down_after = watched.and_then(|it| Some(it.unanswered?.0 + it.patience()));
             Observation {
-                is_up: watched
-                    .and_then(|it| it.unanswered)
-                    .is_none_or(|(since, _)| now <= since + patience),
+                is_up: down_after.is_none_or(|it| now <= it + held_up),
                 round_trip,
                 queueing: watched.and_then(Watched::queueing),
                 spread: watched.and_then(Watched::spread),

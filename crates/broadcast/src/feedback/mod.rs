@@ -9,7 +9,7 @@
 //! | [`suspects`] | which relays fail to deliver | each coming leader |
 
 pub(crate) mod outcome;
-mod probing;
+pub(crate) mod probing;
 mod service;
 pub(crate) mod shortfall;
 mod suspects;

@@ -131,8 +131,13 @@ impl Echo {
         }
     }
 
+    /// The holder of each seat.
+    pub(crate) fn members(&self) -> impl Iterator<Item = ValidatorIndex> {
+        self.panels.iter().flatten().map(|seat| seat.member)
+    }
+
     pub(crate) fn has_seat(&self, member: ValidatorIndex) -> bool {
-        self.panels.iter().flatten().any(|seat| seat.member == member)
+        self.members().any(|it| it == member)
     }
 
     /// Takes a status with its [age](super::age), and returns whether its sender has a seat.
