@@ -41,6 +41,8 @@ pub(crate) const RENEWAL_LEAD: Duration = ms(30_000);
 const CLUSTER_CHALLENGE_SPACING: Duration = Duration::from_micros(500);
 /// A round trip is the least of this many samples, since queues only ever add to it.
 const ROUND_TRIP_SAMPLES: usize = 3;
+/// A position rests on the least round trips of one or two spans of this length, which each have about ten samples.
+const POSITION_SPAN: Duration = ms(150_000);
 /// A queue shows only once it has been passed, and may have grown since. So it counts this many times, for this long.
 const PATIENCE_FOR_A_QUEUE: (u32, Duration) = (3, Duration::from_millis(500));
 /// A peer is no longer hurried for a sample once it has left this many probes unanswered.
@@ -105,6 +107,8 @@ struct Watched {
     /// The least round trip of a longer time than those cover, and when it expires. Queues that last, such as
     /// those of a machine that is short of CPU, are in all the latest samples and show only against this.
     fastest: (Duration, Time),
+    /// The least round trips of the present [`POSITION_SPAN`] and of the one before, and when the present one ends.
+    least: ([Option<Duration>; 2], Time),
     /// The first slot of the epoch for which a report was last asked, and the latest such report.
     report_for: Slot,
     report: Option<Box<Report>>,
@@ -132,6 +136,11 @@ impl Watched {
         }
         self.round_trips.push(sample);
         let least = self.round_trips.iter().copied().fold(sample, Duration::min);
+        let ([present, before], ends) = self.least;
+        self.least = match now < ends {
+            true => ([present.min(Some(sample)), before], ends),
+            false => ([Some(sample), present], now + POSITION_SPAN),
+        };
         let (fastest, expires) = self.fastest;
         if sample <= fastest || now >= expires {
             self.fastest = (least, now + FASTEST_ANSWER_LIFETIME);
@@ -468,6 +477,11 @@ impl Peers {
     /// The round trip to `peer` without the queues that all its latest answers may have met.
     pub fn distance(&self, peer: ValidatorIndex) -> Option<Duration> {
         self.watched.get(&peer).filter(|it| !it.round_trips.is_empty()).map(|it| it.fastest.0)
+    }
+
+    /// The same over minutes. A node's position goes by this, since a machine can be busy for that long.
+    pub fn least_round_trip(&self, peer: ValidatorIndex) -> Option<Duration> {
+        self.watched.get(&peer)?.least.0.into_iter().flatten().min()
     }
 
     /// The latest report of `peer`, if what it says of the peer's link still holds.
