@@ -28,6 +28,7 @@ mod one_hop;
 mod overload;
 mod paces;
 mod partners;
+mod probes;
 mod publish_outcomes;
 mod rate;
 mod relaying;

@@ -1,0 +1,105 @@
+//! What it costs a leader of many members to know who is up, and each of them to know where it is.
+
+use std::collections::BTreeMap;
+
+use kestrel_protocol::Message;
+
+use crate::net::{Net, Sent, bytes, file};
+use crate::traffic::{assignment, first_wave_map, message};
+
+const NODES: usize = 90;
+
+fn city(node: usize) -> usize {
+    node % 3
+}
+
+fn distance(from: usize, to: usize) -> u64 {
+    [[3, 40, 110], [40, 3, 70], [110, 70, 3]][city(from)][city(to)]
+}
+
+/// Node 0 leads every slot from the first city.
+fn three_cities(stakes: [u64; NODES]) -> Net {
+    let mut file = file(stakes);
+    file.protocol.fanout = 10;
+    let mut net = Net::new(file);
+    net.distance = distance;
+    net
+}
+
+fn is_probe(sent: &Sent) -> bool {
+    matches!(message(&sent.body), Some(Message::Probe(..)))
+}
+
+#[test]
+fn a_leader_of_many_sends_each_member_few_probes_for_a_slot() {
+    let mut net = three_cities([1; NODES]);
+    net.chain(0..5, 100_000);
+    net.record();
+    net.chain(5..10, 100_000);
+    let probes = net.recorded().iter().filter(|it| it.from == 0 && is_probe(it)).count();
+    assert!(probes < 5 * 6 * NODES, "{probes} probes for five slots");
+}
+
+#[test]
+fn a_member_that_dies_just_before_the_map_is_made_gets_no_duty_and_one_that_is_back_does() {
+    let mut net = three_cities([1; NODES]);
+    let [near, far] = [3, 5];
+    net.run_to_slot(5);
+    // The map of slot 7 is made 50 ms before it. Three probes take 100 ms more than a round trip, and ticks and jitter 60.
+    net.run(750 - 220 - 160 - 40);
+    net.nodes[far].linked = false;
+    net.run(214);
+    net.nodes[near].linked = false;
+    let map = first_wave_map(&mut net, 7);
+    let has_duty = |net: &Net, map, node| assignment(net, map, node).may_relay();
+    let idle = Vec::from_iter((1..NODES).filter(|&node| !has_duty(&net, &map, node)));
+    assert_eq!(idle, [near, far]);
+
+    [near, far].into_iter().for_each(|node| net.nodes[node].linked = true);
+    let map = first_wave_map(&mut net, 9);
+    assert!((1..NODES).all(|node| has_duty(&net, &map, node)));
+}
+
+#[test]
+fn members_whose_probes_are_repeated_late_are_not_taken_for_down_at_heavy_loss() {
+    // All but the first few are probed as seldom as any member is.
+    let mut net = three_cities(std::array::from_fn(|node| if node < 9 { 10_000 } else { 1 }));
+    net.loss = 0.15;
+    let mut without_duty = 0;
+    for slot in 4..14 {
+        let map = first_wave_map(&mut net, slot);
+        without_duty += (1..NODES).filter(|&it| !assignment(&net, &map, it).may_relay()).count();
+    }
+    assert!(without_duty < 10 * NODES / 25, "{without_duty} in ten maps");
+}
+
+#[test]
+fn members_that_start_together_do_not_flood_the_landmarks() {
+    let mut net = three_cities([1; NODES]);
+    net.record();
+    net.run(400);
+    let mut probes = BTreeMap::<_, usize>::new();
+    net.recorded()
+        .into_iter()
+        .filter(is_probe)
+        .for_each(|it| *probes.entry(it.to).or_default() += 1);
+    let most = probes.into_values().max().unwrap();
+    assert!(most < 4 * NODES, "{most} probes in 400 ms");
+}
+
+// Bug 3052.
+#[test]
+fn members_whose_machines_are_busy_for_over_a_minute_stay_in_their_cities_zones() {
+    let mut net = three_cities([1; NODES]);
+    net.chain(0..3, 1000);
+    net.distance = |from, to| {
+        distance(from, to) + if (30..45).contains(&to) { 5 * (to as u64 - 25) } else { 0 }
+    };
+    for slot in (5..200).step_by(5) {
+        net.run_to_slot(slot);
+        net.publish(slot, None, &bytes(1000, slot));
+    }
+    let map = first_wave_map(&mut net, 200);
+    let zone = |node| assignment(&net, &map, node).zone();
+    assert!((4..NODES).all(|node| zone(node) == zone(3 + city(node))));
+}
