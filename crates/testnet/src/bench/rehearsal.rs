@@ -22,7 +22,7 @@ use kestrel_shred::Slot;
 use super::cast::Cast;
 use super::load::Load;
 
-/// A rehearsal begins this long before its slot, which is before a leader's first probe.
+/// A rehearsal begins this long before its slot, which leaves a leader the time to probe every member.
 pub(super) const BEFORE_SLOT: Duration =
     WATCH_BEFORE_SLOT.saturating_add(Duration::from_millis(500));
 
