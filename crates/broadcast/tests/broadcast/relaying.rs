@@ -274,7 +274,6 @@ fn sets_that_are_rebuilt_before_their_relay_map_comes_are_relayed_like_any_other
 
 // Bug 2861.
 #[test]
-#[should_panic(expected = "were held back")]
 fn a_head_passes_on_all_the_shreds_of_one_tree_without_waiting() {
     // Slow links make a shred count for as much as it does at a rare head among thousands.
     let mut file = file([1; 10]);

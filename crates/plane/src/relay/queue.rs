@@ -166,7 +166,7 @@ impl RelayQueue {
         let shreds = &self.waiting.oldest().ok_or(Time::NEVER)?.shreds;
         let costs = wave.inflow_costs(env, &shreds[0]);
         purse.with_inflow(|inflow| {
-            inflow.is_full_until(env, costs, wave.trees.sets_per_tree()).map_or(Ok(()), Err)?;
+            inflow.is_full_until(env, costs, wave.trees.shreds_per_tree()).map_or(Ok(()), Err)?;
             inflow.charge(env, costs.map(|it| it * shreds.len() as u32));
             Ok::<_, Time>(())
         })?;

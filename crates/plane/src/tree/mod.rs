@@ -237,6 +237,11 @@ impl WaveTrees {
         self.sets_per_tree
     }
 
+    /// The most shreds that share a tree.
+    pub(crate) fn shreds_per_tree(&self) -> u16 {
+        self.sets_per_tree * (1 + u16::from(self.shape.has_bands))
+    }
+
     /// A node with duty has the same children for all the shreds with one key. Without leaves, that is all shreds.
     pub fn children_key(&self, number: u16, index: u8) -> Option<(u16, u8)> {
         let has_leaves = self.zones.iter().any(|zone| zone.size.leaves() > 0);
