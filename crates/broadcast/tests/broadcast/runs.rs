@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use kestrel_protocol::{Body, Counter, Event, Time, ValidatorFile};
 use kestrel_shred::{BlockRef, Lanes, Slot};
 
-use crate::net::{Net, bytes, ms, with_links};
+use crate::net::{Net, Sent, bytes, id_of, ms, with_links};
 use crate::traffic::first_wave_shred;
 
 const SET: usize = 128 * 1024;
@@ -68,6 +68,74 @@ fn the_runs_of_a_streamed_block_are_a_fifth_longer_than_by_chance() {
         let (single, run) = (streamed(1, sets).0, streamed(16, sets).0);
         assert!(run > 1.2 * single, "mean runs of {single} and {run}");
     }
+}
+
+/// 64 nodes that have found their paths to be jumbo ones.
+fn jumbo_net() -> Net {
+    let mut file = ValidatorFile { max_block_bytes: 32 * SET, ..with_links(64, 1000) };
+    (file.protocol.fanout, file.protocol.repair) = (4, false);
+    let mut net = Net::new(file);
+    net.packs = true;
+    (0..64).for_each(|node| net.set_mtu(node, 9000));
+    net.run_to_slot(10);
+    assert!(net.nodes.iter().all(|it| it.protocol.link().out.sizes.shreds_in_a_datagram() == 8));
+    net
+}
+
+/// Streams a block of so many `sets` evenly over each of two slots of such a net. Returns the packets of the second.
+fn stream_evenly(sets: u32) -> Vec<Sent> {
+    let (mut net, block) = (jumbo_net(), bytes(sets as usize * SET - 1, 1));
+    for slot in [12, 14] {
+        net.run_to_slot(slot);
+        net.record();
+        net.with(0, |it, now| it.begin_block(now, Slot(slot), None)).unwrap();
+        for set in block.chunks(SET) {
+            net.run_until(net.now + ms(390) / sets);
+            net.with(0, |it, now| it.append_block(now, Slot(slot), set.to_vec().into())).unwrap();
+        }
+        net.with(0, |it, now| it.finish_block(now, Slot(slot))).unwrap();
+    }
+    net.run(300);
+    let block = id_of(&net.shred(14, None, &block));
+    assert!(net.nodes[1..].iter().all(|node| node.completed(block).is_some()));
+    net.recorded()
+}
+
+/// The set number and the index of each shred that the leader has sent.
+fn from_the_leader(sent: &[Sent]) -> Vec<(u16, u8)> {
+    let shreds = sent.iter().filter(|it| it.from == 0).filter_map(|it| first_wave_shred(&it.body));
+    shreds.map(|it| (it.number, it.index)).collect()
+}
+
+#[test]
+fn held_sets_leave_in_batches_that_fill_jumbo_datagrams() {
+    // Eight sets of the slower stream would take too long to come, and a band has two shreds of each.
+    for (sets, expected) in [(32, [8; 4]), (16, [4; 4])] {
+        let sent = from_the_leader(&stream_evenly(sets));
+        let first_rows = sent.chunk_by(|one, next| one.1 == next.1).filter(|it| it[0].1 == 0);
+        assert_eq!(Vec::from_iter(first_rows.map(<[_]>::len)), expected);
+    }
+}
+
+#[test]
+fn a_leaf_on_jumbo_paths_gets_nearly_full_datagrams_although_its_relays_get_pieces() {
+    for sets in [32, 16] {
+        let mut at_once = BTreeMap::<_, usize>::new();
+        for sent in stream_evenly(sets).iter().filter(|it| matches!(it.body, Body::Bare(..))) {
+            *at_once.entry((sent.at, sent.from, sent.to)).or_default() += 1;
+        }
+        let datagrams: usize = at_once.values().map(|it| it.div_ceil(8)).sum();
+        let mean = at_once.values().sum::<usize>() as f64 / datagrams as f64;
+        assert!(mean > 6.0, "{mean} shreds in a datagram");
+    }
+}
+
+#[test]
+fn a_long_last_batch_on_jumbo_paths_is_followed_by_no_extra_shreds() {
+    let sent = from_the_leader(&stream_evenly(32));
+    let shreds = |number| sent.iter().filter(|it| it.0 == number).count();
+    // It only has the wider margin of the sets for which partners would come too late.
+    assert!(shreds(30) < shreds(0) * 11 / 10, "{} shreds after {}", shreds(30), shreds(0));
 }
 
 #[test]

@@ -23,6 +23,8 @@ pub trait Port {
     fn upstreams(&self) -> Option<&[ValidatorIndex]>;
 
     fn link_rate(&self, env: &Env) -> Rate;
+    /// How many bare shreds share a datagram between two ordinary members.
+    fn shreds_in_a_datagram(&self) -> usize;
     fn link_busy_until(&mut self, env: &Env, priority: Priority) -> Option<Time>;
     fn send_run(&mut self, env: &Env, to: ValidatorIndex, run: &Run, is_bulk: bool);
 
@@ -75,6 +77,10 @@ impl Port for Outputs {
 
     fn link_rate(&self, env: &Env) -> Rate {
         self.link_rate(env)
+    }
+
+    fn shreds_in_a_datagram(&self) -> usize {
+        self.sizes.shreds_in_a_datagram()
     }
 
     fn link_busy_until(&mut self, env: &Env, priority: Priority) -> Option<Time> {

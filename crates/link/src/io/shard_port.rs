@@ -33,6 +33,7 @@ pub struct LinkView {
     pacer: Arc<Pacer>,
     upstreams: Option<Vec<ValidatorIndex>>,
     link_rate: Rate,
+    shreds_in_a_datagram: usize,
     nothing_spare_until: Option<Time>,
     /// By validator index, for the addresses of that moment.
     paths: Arc<[Path]>,
@@ -60,6 +61,7 @@ impl LinkView {
             pacer: out.pacer.clone(),
             upstreams: out.upstreams.clone(),
             link_rate: out.link_rate(env),
+            shreds_in_a_datagram: out.sizes.shreds_in_a_datagram(),
             nothing_spare_until: out.has_nothing_spare_until(env),
             paths: (0..).map(ValidatorIndex).zip(out.peers.confirmed_until()).map(path).collect(),
         }
@@ -215,6 +217,10 @@ impl Port for ShardPort {
 
     fn link_rate(&self, _: &Env) -> Rate {
         self.view.link_rate
+    }
+
+    fn shreds_in_a_datagram(&self) -> usize {
+        self.view.shreds_in_a_datagram
     }
 
     fn link_busy_until(&mut self, env: &Env, priority: Priority) -> Option<Time> {

@@ -8,6 +8,8 @@ use std::collections::BTreeSet;
 use rustc_hash::FxHashMap;
 
 use crate::cluster::epoch::ValidatorIndex;
+use crate::wire::datagram::HEAD_BYTES;
+use crate::wire::packet::BARE_FRAME_BYTES;
 use crate::wire::path_probe::PathProbe;
 
 /// Every path is taken to carry this, which is an MTU of 1,280 over IPv6.
@@ -96,9 +98,9 @@ impl Sizes {
         self.largest().min(path.told.min(path.found.max(self.presumed(path))).into())
     }
 
-    /// The most bytes in a datagram between two ordinary members, as far as this node's survey shows.
-    pub fn common(&self) -> usize {
-        self.largest().min(USUAL_SIZE.max(self.surveyed.into()))
+    /// How many bare shreds share a datagram between two ordinary members, as far as this node's survey shows.
+    pub fn shreds_in_a_datagram(&self) -> usize {
+        (self.largest().min(USUAL_SIZE.max(self.surveyed.into())) - HEAD_BYTES) / BARE_FRAME_BYTES
     }
 
     /// The size that the surveys at both ends of a path give it, or 0.

@@ -6,6 +6,9 @@
 //! but the map gives each its share of a leaf's shreds, and so it holds itself to that share of the
 //! rate. And since the leader chose the map, whatever is not a first wave at its proper time must also
 //! fit the [budget of its recipient](super::recipients).
+//!
+//! On jumbo paths a relay is sent in two or three datagrams what fills one or two for a leaf. It waits briefly for the
+//! rest of them, since each piece would be a datagram more for every leaf. See journal/fewer-datagrams.md.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -23,7 +26,7 @@ use kestrel_shred::{BareShred, Slot, VerifiedShred};
 use super::Purse;
 use super::forward::children_owed;
 use super::recipients::{Claim, allowed_rate};
-use super::run::{Pause, Sending, Waiting, longest_run};
+use super::run::{Group, Pause, Sending, Waiting, longest_run_in_datagrams};
 use crate::tree::duty::ONE;
 use crate::tree::{WaveTrees, pace};
 use kestrel_link::policy::WAVES_END_AFTER;
@@ -45,6 +48,12 @@ const COST_OF_A_SKIPPED_PACKET: Duration = Duration::from_micros(2);
 
 /// How soon a first wave tries again, if a recipient's budget had no room.
 const RETRY_AFTER: Duration = ms(5);
+
+/// How long a relay waits for the rest of a band. A head among 2,000 on 700 Mbit/s sends its second copies within this time.
+const WAIT_FOR_A_BAND: Duration = ms(15);
+
+/// The same for rebuilt shreds. Sets that have shared their datagrams are rebuilt one right after another.
+const WAIT_FOR_REBUILT: Duration = ms(2);
 
 /// How a shred came to this node. Those that are rebuilt here come many at once, and may leave after the
 /// shreds that are passing through.
@@ -114,7 +123,10 @@ impl RelayQueue {
     ) {
         let children = wave.trees.children_key(shred.signed_header().number, shred.index());
         // A recipient's budget may have room for only a few packets.
-        let most = if wave.is_spare_traffic(env) { 1 } else { longest_run(out.link_rate(env)) };
+        let most = match wave.is_spare_traffic(env) {
+            true => 1,
+            false => longest_run_in_datagrams(out.link_rate(env), out.shreds_in_a_datagram()),
+        };
         self.waiting.push(env.now, (origin, children, served), shred, most);
     }
 
@@ -155,22 +167,32 @@ impl RelayQueue {
             if let Some((sending, _)) = self.sending.take() {
                 sending.finish(out);
             }
-            if let Err(go_on) = self.begin_next(env, wave, purse) {
+            if let Err(go_on) = self.begin_next(env, wave, purse, out.shreds_in_a_datagram()) {
                 return go_on;
             }
         }
     }
 
-    /// Charges the oldest run to the slot's budget and begins it, or says when to try again.
-    fn begin_next(&mut self, env: &Env, wave: Wave, purse: &Purse) -> Result<(), Time> {
-        let shreds = &self.waiting.oldest().ok_or(Time::NEVER)?.shreds;
+    /// Charges the oldest run that is due to the slot's budget and begins it, or says when to try again.
+    fn begin_next(
+        &mut self,
+        env: &Env,
+        wave: Wave,
+        purse: &Purse,
+        full: usize,
+    ) -> Result<(), Time> {
+        let held_until = |group: &Group<Key>| wave.holds_until(env, group, full);
+        let is_due = |group: &Group<Key>| held_until(group).is_none();
+        let Some(Group { shreds, .. }) = self.waiting.groups().find(|it| is_due(it)) else {
+            return Err(self.waiting.groups().filter_map(held_until).min().unwrap_or(Time::NEVER));
+        };
         let costs = wave.inflow_costs(env, &shreds[0]);
         purse.with_inflow(|inflow| {
             inflow.is_full_until(env, costs, wave.trees.shreds_per_tree()).map_or(Ok(()), Err)?;
             inflow.charge(env, costs.map(|it| it * shreds.len() as u32));
             Ok::<_, Time>(())
         })?;
-        let mut group = self.waiting.take(|_| true).expect("there is an oldest");
+        let mut group = self.waiting.take(is_due).expect("it was just found");
         let manner = match group.key.0 {
             Origin::Parent => (wave.id, wave.id.is_later_wave()),
             Origin::RebuiltFromFirstWave => (wave.id, true),
@@ -218,6 +240,32 @@ impl Inflow {
 }
 
 impl Wave<'_> {
+    /// Until when `group` waits for shreds that would share its datagrams, which are `full` with so many.
+    fn holds_until(&self, env: &Env, group: &Group<Key>, full: usize) -> Option<Time> {
+        let Group { key: (origin, ..), shreds, since } = group;
+        let wait = if *origin == Origin::Parent { WAIT_FOR_A_BAND } else { WAIT_FOR_REBUILT };
+        let may_grow = !shreds.len().is_multiple_of(full)
+            && env.now < *since + wait
+            // A block of one set has nothing to fill a datagram with, and few shreds to spare.
+            && shreds.iter().any(|it| !it.signed_header().last)
+            && !self.is_spare_traffic(env)
+            && (*origin != Origin::Parent || self.is_part_of_a_band(shreds));
+        may_grow.then_some(*since + wait)
+    }
+
+    /// Whether this node is a relay for `shreds`, and one of them lacks the other of its band. A head does not wait for
+    /// that, since its relays do.
+    fn is_part_of_a_band(&self, shreds: &[VerifiedShred]) -> bool {
+        let place = |it: &VerifiedShred| (it.signed_header().number, it.index());
+        let lacks_mate = |shred: &VerifiedShred| {
+            let (number, index) = place(shred);
+            let is_lacking = |mate| shreds.iter().all(|it| place(it) != (number, mate));
+            !shred.signed_header().last && self.trees.mate(index).is_some_and(is_lacking)
+        };
+        let (number, index) = place(&shreds[0]);
+        shreds.iter().any(lacks_mate) && !self.trees.tree(number, index).has_head(self.me)
+    }
+
     fn priority(&self, env: &Env) -> Priority {
         if self.id.is_later_wave() {
             Priority::Spare

@@ -42,6 +42,12 @@ pub fn longest_run(link: Rate) -> usize {
     (fitting as usize).clamp(1, Parcel::MAX_PACKETS)
 }
 
+/// The same on a path whose datagrams are `full` with so many shreds. A run that fills half of one may fill all of it.
+pub fn longest_run_in_datagrams(link: Rate, full: usize) -> usize {
+    let longest = longest_run(link);
+    if 2 * longest >= full { longest.next_multiple_of(full) } else { longest }
+}
+
 /// Until when new shreds wait for others to join them.
 #[derive(Default)]
 pub(crate) struct Pause(Time);
@@ -62,7 +68,7 @@ pub(crate) struct Group<K> {
     pub key: K,
     pub shreds: Vec<VerifiedShred>,
     /// When the first of them came.
-    since: Time,
+    pub since: Time,
 }
 
 /// Groups that have not begun to leave, the oldest first.
@@ -82,8 +88,8 @@ impl<K: PartialEq> Waiting<K> {
         self.shreds
     }
 
-    pub(crate) fn oldest(&self) -> Option<&Group<K>> {
-        self.groups.front()
+    pub(crate) fn groups(&self) -> impl Iterator<Item = &Group<K>> {
+        self.groups.iter()
     }
 
     /// Adds `shred` to the latest group with this `key`, unless that has `most` already.

@@ -248,9 +248,14 @@ impl WaveTrees {
         has_leaves.then(|| self.tree_key(number, index))
     }
 
+    /// The other index in the band of `index`, if that has two.
+    pub fn mate(&self, index: u8) -> Option<u8> {
+        (self.shape.has_bands && index >= FIRST_BANDED_INDEX).then_some(index ^ 1)
+    }
+
     /// The group of set `number`, and the band of `index`. Shreds share a tree if they have both in common.
     pub fn tree_key(&self, number: u16, index: u8) -> (u16, u8) {
-        let is_banded = self.shape.has_bands && index >= FIRST_BANDED_INDEX;
+        let is_banded = self.mate(index).is_some();
         (
             number / self.sets_per_tree,
             if is_banded { index / 2 + FIRST_BANDED_INDEX / 2 } else { index },

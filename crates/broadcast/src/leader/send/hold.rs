@@ -8,8 +8,9 @@
 //!
 //! A [fast](is_fast) stream has no idle time, and fills a tree's sets within milliseconds. It always waits for them.
 //!
-//! On jumbo paths any stream waits for the sets that fill a datagram, to its very end. That saves a third of all
-//! packets, and delays the end by the time that those sets take to send. See journal/full-size.md.
+//! On jumbo paths any stream waits for the sets that fill a datagram, to its very end: with one index of each if they come
+//! in time, and otherwise with the two of a band. That saves most datagrams, and delays the end by the time that those
+//! sets take to send. See journal/fewer-datagrams.md.
 
 use std::time::Duration;
 
@@ -17,7 +18,7 @@ use kestrel_link::io::env::Env;
 use kestrel_link::io::outputs::Outputs;
 use kestrel_link::rate_limiter::Rate;
 use kestrel_link::time::{Time, ms};
-use kestrel_shred::{PAYLOAD_BYTES, Slot};
+use kestrel_shred::Slot;
 
 use super::first_wave::FirstWave;
 use crate::leader::admission::Admission;
@@ -27,6 +28,9 @@ use crate::tree::pace;
 
 /// No set is held longer, even if the client stalls. At 20 MB/s, the bytes for 16 sets come within this time.
 const LONGEST_HOLD: Duration = ms(110);
+
+/// The same on jumbo paths. At 7.5 MB/s, the bytes for the 8 sets that fill a datagram come within this time.
+const LONGEST_FILL: Duration = ms(130);
 
 /// A stream of this rate or more is *fast*. A relay then needs a core or more, and spends it mostly on sends. See
 /// journal/packet-cost.md.
@@ -38,6 +42,20 @@ const FAST_TREE: Duration = ms(12);
 /// Whether blocks of this many `bytes` make a fast stream.
 pub(super) fn is_fast(env: &Env, slot: Slot, bytes: usize) -> bool {
     FAST.time_for(bytes) >= env.cluster.epoch(slot).slot_len()
+}
+
+/// How many sets fill a datagram with one index each. A head of a stripe takes too few sets at once for that.
+pub(super) fn sets_in_a_datagram(env: &Env, out: &Outputs) -> usize {
+    if env.cluster.uses_stripes() { 1 } else { out.sizes.shreds_in_a_datagram() }
+}
+
+/// How many sets are worth waiting for, in a block of `slot` that is likely to have this many `bytes`.
+fn sets_that_fill(env: &Env, out: &Outputs, slot: Slot, bytes: usize) -> usize {
+    let full = sets_in_a_datagram(env, out);
+    let sets = env.cluster.settings().coding.sets(bytes) as u32;
+    let come_in_time =
+        env.cluster.epoch(slot).slot_len() * (full as u32 - 1) <= LONGEST_FILL * sets;
+    if come_in_time { full } else { (full / 2).max(2) }
 }
 
 #[derive(Default)]
@@ -73,16 +91,14 @@ impl Hold {
         let gap = (env.now - *self.began.get_or_insert(env.now)) / (given as u32 - 1).max(1);
         let each = wave.time_per_set(env).max(gap / 2);
         // Heads that serve everyone make runs of a single set's shreds. Links at their limit would take a run for a queue.
-        // And nothing foretells the end of a block that ends before its slot.
         let may_fill = settings.uses_relays(env.cluster.epoch(wave.slot).members().len())
-            && !(links.is_limited() || outlook.comes_whole)
+            && !links.is_limited()
             && held < longest.min(shared - sent % shared);
-        let may_grow = may_fill && !links.fears_bursts;
-        // A head of a stripe takes too few sets at once to fill a datagram.
-        let filling =
-            if env.cluster.uses_stripes() { 1 } else { out.sizes.common() / PAYLOAD_BYTES };
+        // Nothing foretells the end of a block that ends before its slot.
+        let may_grow = may_fill && !links.fears_bursts && !outlook.comes_whole;
+        let filling = sets_that_fill(env, out, wave.slot, outlook.likely_bytes);
         if (may_grow && wave.is_fast()) || (may_fill && held < filling) {
-            let longest = if wave.is_fast() { FAST_TREE } else { LONGEST_HOLD };
+            let longest = if wave.is_fast() { FAST_TREE } else { LONGEST_FILL };
             let until = *self.since.get_or_insert(env.now) + longest;
             if env.now < until {
                 return Some(until);

@@ -31,6 +31,14 @@ impl Routes {
         }
     }
 
+    /// The other index that goes the same way as `index`, if any does.
+    pub(super) fn mate(&self, index: u8) -> Option<u8> {
+        match self {
+            Self::Trees(trees) => trees.mate(index),
+            Self::Stripes(_) => None,
+        }
+    }
+
     /// Starts `shreds` on their ways, where the trees are those of map `id`. Neighbours that share a head go as one [`Row`].
     pub(super) fn send(
         &self,
