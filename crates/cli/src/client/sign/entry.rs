@@ -1,11 +1,11 @@
 //! What a signer's record says.
 //!
-//! The first line has the highest slot signed, or `none`, and then the stamp and checksum of a [`Record`]. A line
-//! without those is the operator's word, unless it is padded as earlier releases did.
+//! The first line has the highest slot signed, or `none`, and then the stamp of a [`Record`]. A line
+//! without one is the operator's word, unless it is padded as earlier releases did.
 //! In the record that a key's signers share, earlier releases went on with the latest takeover. Those lines are kept.
 //!
 //! ```text
-//! 125 98c14b-18d8e7c4a1f3b202 5f0c2e9ab1d34477
+//! 125 98c14b-18d8e7c4a1f3b202
 //! term 2 HOLDER
 //! ```
 

@@ -34,7 +34,8 @@ impl UnusedNote {
     }
 
     pub(super) fn create(&self) -> Result<()> {
-        self.write("none")
+        // Release 0.3.0 reads this only if nothing follows the stamp, so the seal needs a line of its own.
+        self.write("none\nexcept in these clusters:")
     }
 
     pub(super) fn word_on(&self, cluster: ClusterId) -> Result<Word> {
