@@ -58,6 +58,31 @@ The model takes it that a keeper knows when it has forgotten, and five double si
 - **One member's word cannot be enough for doubt** [R]. A small liar would put every keeper of a new ledger in doubt, with nobody left to tell them.
 - **Being unready while in doubt would only slow an upgrade** that is tried again, and not help where all nodes go at once. So the heading survives release 0.3.0 instead.
 
+## The leader is no witness
+
+A second independent test signed three more slots twice (bugs 3740 to 3742). In each, a keeper went by too few answers, or by that of a leader which had forgotten too.
+So the roll now has the quorum of a booking: two thirds of the asking leader's keepers must have answered, and must not object. `roll.pml` is safe with that, and fails without each part of it [S].
+
+| question | options | choice |
+| --- | --- | --- |
+| Whom does the quorum leave out? | Always leaving out the largest member is simpler. But among 50%, 15%, 5% and 30%, with the last down, the second would never book for the third, which could sign [R]. | The leader that asks. |
+| What of a keeper that objects, but is too small for a witness? | Believing it would let any liar put a new ledger in doubt. | It is not counted. That gives it no power, since it could as well refuse to book. |
+| Against what are witnesses weighed? | With the leader's stake included, one keeper of 15% is ignored beside a leader of 55%, although it may be the only one that knows. | The others' stake without the largest that books. Among 50%, 49% and 1%, the last can then halt signing until the operator names a slot. It cannot be told from one that rightly says that both have lost their disks. |
+
+Bug 3743 was the opposite fault. Two keepers that lost their files in turn could not tell each other of a coming epoch, although each had been sound while the other asked.
+A keeper needs to learn only what it has had a part in. So a leader that has taken over one keeper's sound answer is sound for that keeper, and the reverse. `record.pml` is safe with that, and fails if the word counts for another keeper or outlasts the file [S].
+
+After both changes, one run each on real processes [M]:
+
+| validators | new ledger | all restarted | one keeper wiped | one keeper copied |
+| --- | --- | --- | --- | --- |
+| 2 | 0.03 s | 0.01 s | 3.1 s | 3.1 s |
+| 3 | 0.03 s | 0.04 s | 3.2 s | 3.1 s |
+| 4 | 0.07 s | 0.05 s | 0.06 s | 0.03 s |
+| 4, of which one is down | 0.53 s | 0.52 s | 4.1 s | 4.1 s |
+
+An upgrade from 0.3.0 among two, four and seven took at most 0.11 s a step.
+
 ## What it costs
 
 Real processes on one busy machine, one run each [M]. The time is from the last start until every validator that is up has signed a block.

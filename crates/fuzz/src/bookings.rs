@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use arbitrary::Arbitrary;
 use kestrel_protocol::{
-    Body, Book, Booked, Cluster, Counters, Identity, KeptLine, Message, Nonce, Reference,
-    ScheduleKind, Standalone, StandaloneEvent, Time, Uncached, Validator, ValidatorFile,
+    Body, Book, Booked, Cluster, Counters, Identity, Keeping, KeptLine, Message, Nonce, Reference,
+    Roll, ScheduleKind, Standalone, StandaloneEvent, Time, Uncached, Validator, ValidatorFile,
     ValidatorIndex,
 };
 use kestrel_shred::Slot;
@@ -80,7 +80,6 @@ pub fn bookings_counters(schedule: ScheduleKind, input: &[u8]) -> Counters {
         node: start(&cluster, now),
         cluster,
         now,
-        // A keeper without a file would wait for its peers' word.
         file: vec![KeptLine::Forgotten(Slot(0))],
         clock: (Nonce(1 << 63), now),
         asked: BTreeMap::new(),
@@ -179,6 +178,7 @@ impl Rig {
                 );
             }
         }
+        let mut answers = Vec::new();
         while let Some(sent) = self.node.link_mut().poll_transmit() {
             let Body::Message(bytes) = sent.body else { continue };
             match Message::parse(&bytes).expect("a node's own messages parse") {
@@ -192,9 +192,15 @@ impl Rig {
                         assert_eq!(first, reference, "slot {slot} is booked twice");
                     }
                 }
+                // A keeper books nothing until its peers have answered. They know no other file, and no later time.
+                Message::Keeping(echo, Keeping::Roll(_)) => {
+                    let roll = Keeping::Roll(Roll { echo, ..Roll::default() });
+                    answers.push((sent.to.get(), Message::Keeping(0, roll)));
+                }
                 _ => {}
             }
         }
+        answers.into_iter().for_each(|(peer, answer)| self.send(peer, answer));
     }
 }
 

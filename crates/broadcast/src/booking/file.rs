@@ -75,6 +75,10 @@ pub enum KeptLine {
     Met(PublicKey, [u64; 2]),
     /// The keeper is in doubt, but has learnt these slots again.
     Learnt(Share),
+    /// It has yet to learn these slots, but has taken over what this member held of them.
+    Word(Share, PublicKey),
+    /// Its doubt does not extend to the epochs that begin after this slot.
+    Reach(Slot),
     /// What the file says of itself.
     Heading(Heading),
     /// What the driver has found wrong with the file. It is never written.
@@ -173,14 +177,10 @@ impl File {
         self.room = self.room.saturating_sub(1);
     }
 
-    /// Returns the answer if all lines are durable, unless it `must_wait`. Otherwise it is kept.
-    pub(super) fn hold(
-        &mut self,
-        (key, nonce, answer): (PublicKey, Nonce, Booked),
-        must_wait: bool,
-    ) -> Option<Booked> {
+    /// Returns the answer if all lines are durable. Otherwise it is kept.
+    pub(super) fn hold(&mut self, key: PublicKey, nonce: Nonce, answer: Booked) -> Option<Booked> {
         let needed = self.begun + u64::from(!matches!(self.owed, Owed::Nothing));
-        if needed <= self.saved && !must_wait {
+        if needed <= self.saved {
             return Some(answer);
         }
         let waiting = self.waiting.entry(key).or_default();

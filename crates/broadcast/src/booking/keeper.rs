@@ -2,7 +2,7 @@
 //!
 //! A member reaches nothing but its own pages, each of which has a fixed size and a budget.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ use kestrel_link::io::env::Env;
 use kestrel_link::io::outcome::DropReason;
 use kestrel_link::io::outputs::Outputs;
 use kestrel_link::rate_limiter::RateLimiter;
-use kestrel_link::time::{CLOCK_TOLERANCE, Time, WallOffset, ms};
+use kestrel_link::time::{CLOCK_TOLERANCE, Time, ms};
 use kestrel_link::wire::booking::{Book, Booked};
 use kestrel_link::wire::keeping::{Entries, Holdings, Keeping, Roll, Share};
 use kestrel_link::wire::message::Message;
@@ -22,10 +22,10 @@ use kestrel_shred::{PublicKey, Slot};
 use super::HORIZON;
 use super::file::{Doubt, File, KeeperResult, KeeperTask, KeptLine, PageName};
 use super::page::Page;
-use super::recovery::Verdict;
-use super::roll::roll;
+use super::recovery::{Progress, Verdict};
+use super::roll::{RollCall, roll};
 use super::rounds::BATCH_GAP;
-use super::standing::Standing;
+use super::standing::{Began, Standing};
 use crate::policy::SEND_BY;
 
 /// For this long after a request, those of the key's earlier terms are ignored.
@@ -52,17 +52,18 @@ pub(crate) struct Keeper {
     /// The pages that have been dropped had no later slots.
     forgotten: Slot,
     peers: BTreeMap<PublicKey, Peer>,
-    /// When this process began to keep under its present key, and the wall clock's offset then.
-    began: (Time, WallOffset),
+    /// Each member's latest request that has waited for the roll call.
+    deferred: BTreeMap<PublicKey, (Nonce, Book)>,
+    began: Began,
     standing: Standing,
     file: File,
 }
 
 impl Keeper {
     pub(crate) fn new(env: &Env) -> Self {
-        let (pages, forgotten, peers, standing, file) = Default::default();
+        let (pages, forgotten, peers, deferred, standing, file) = Default::default();
         let began = (env.now, env.cluster.clock().wall);
-        let mut new = Self { pages, forgotten, peers, began, standing, file };
+        let mut new = Self { pages, forgotten, peers, deferred, began, standing, file };
         new.follow_epochs(env);
         new
     }
@@ -70,14 +71,14 @@ impl Keeper {
     /// The node has taken another key, under which another host may have booked slots.
     pub(crate) fn begin_anew(&mut self, env: &Env) {
         self.began = (env.now, env.cluster.clock().wall);
-        (self.standing.roll_call, self.standing.peers_time) = Default::default();
+        self.standing.call_roll_anew();
         self.follow_epochs(env);
     }
 
     /// Opens the file once it may be needed, so that a cluster without bookings has none.
     pub(crate) fn follow_epochs(&mut self, env: &Env) {
         if bookers(env).next().is_some() {
-            self.standing.follow_epochs(env.now);
+            self.standing.follow_epochs(env);
             if env.schedule().is_opened_by_client() {
                 self.file.open();
             }
@@ -117,8 +118,7 @@ impl Keeper {
             self.standing.recovery.iter_mut().for_each(|it| it.hurry(env.now, share));
             return Err(DropReason::Early);
         }
-        let (name, (bookable, timely_from)) =
-            (name_of(share), (self.bookable(env), timely_from(env)));
+        let name = name_of(share);
         let page = self.pages.entry(name).or_default();
         if book.term < page.term.0 && env.now < page.term.1 {
             return Err(DropReason::Unsolicited);
@@ -126,6 +126,13 @@ impl Keeper {
             return Err(DropReason::OverBudget);
         }
         page.term = (book.term, env.now + PRECEDENCE);
+        let has_roll = self.standing.check_roll(env, out, share, self.began);
+        if needs_file && !has_roll {
+            self.deferred.insert(key, (nonce, book.clone()));
+            return Ok(());
+        }
+        let (bookable, timely_from) = (self.bookable(env, has_roll), timely_from(env));
+        let page = self.pages.entry(name).or_default();
         let (reference, horizon) = (book.reference, (!needs_file).then_some(bookable.end));
         let mut answer = Booked { reference, booked: 0, refused: 0 };
         // The leader may have been given an extension of the epoch sooner.
@@ -146,7 +153,7 @@ impl Keeper {
             }
         }
         let ready = match needs_file {
-            true => self.file.hold((key, nonce, answer), self.standing.awaits_roll(env)),
+            true => self.file.hold(key, nonce, answer),
             false => Some(answer),
         };
         if let Some(answer) = ready {
@@ -156,21 +163,18 @@ impl Keeper {
     }
 
     /// On the clock, that is the slots within the horizon which no earlier process of this node can have booked (B4).
-    fn bookable(&self, env: &Env) -> Range<Slot> {
+    fn bookable(&self, env: &Env, has_roll: bool) -> Range<Slot> {
         if env.schedule().is_opened_by_client() {
             return self.forgotten..Slot(u64::MAX);
         }
-        let ((began, own), clock) = (self.began, env.cluster.clock());
-        let (has_heard, told) = self.standing.peers_time;
-        // Its own clock may have been set back before it started.
-        let is_later = |it: &WallOffset| it.0 > own.0 && it.distance(own) > CLOCK_TOLERANCE;
-        let then = told.filter(is_later).unwrap_or(own);
+        let (began, clock) = (self.began.0, env.cluster.clock());
+        let then = self.standing.wall_at_start(self.began);
         // A step back leaves the bar where it was, unless that would idle a node that has merely booted on a fast clock.
         // The slots that such a step frees are over for the keepers whose clocks are right.
         let [least, most] = [1, 3].map(|times| clock.next_after(began + times * HORIZON));
         let first =
             clock.with_wall_offset(then).next_after(began + HORIZON).clamp(least, most.next());
-        first.max(self.forgotten)..if has_heard {
+        first.max(self.forgotten)..if has_roll {
             clock.next_after(env.now + HORIZON)
         } else {
             least
@@ -215,14 +219,15 @@ impl Keeper {
         self.follow_term(env);
         match message {
             Keeping::Roll(roll) => self.answer_roll(env, out, from, (challenge, roll)),
-            // It cannot tell yet whether it is sure. If its disk fails, it never calls the roll.
-            Keeping::Recall(_)
-                if self.standing.awaits_roll(env) && env.now < self.began.0 + HORIZON =>
-            {
-                return Err(DropReason::Early);
-            }
             Keeping::Recall(share) => {
-                let answer = Keeping::Recalled(share, self.holdings(env, share, lowest));
+                if self.standing.awaits_roll(env) {
+                    self.standing.roll_call.iter_mut().for_each(RollCall::hurry);
+                    // It cannot tell yet whether it is sure. If its disk fails or most members are down, it never will.
+                    if env.now < self.began.0 + HORIZON {
+                        return Err(DropReason::Early);
+                    }
+                }
+                let answer = Keeping::Recalled(share, self.holdings(env, share, key, lowest));
                 out.send_message(env, from, &Message::Keeping(challenge, answer));
             }
             Keeping::Recalled(share, told) => {
@@ -286,12 +291,19 @@ impl Keeper {
     }
 
     /// A leader adds what its floor and its log say, and so is sure only once it has a floor.
-    fn holdings(&self, env: &Env, share: Share, lowest: Option<Slot>) -> Holdings {
+    fn holdings(
+        &self,
+        env: &Env,
+        share: Share,
+        asker: PublicKey,
+        lowest: Option<Slot>,
+    ) -> Holdings {
         let lowest = if share.leader == env.public_key { lowest } else { Some(Slot(0)) };
         let least = lowest.unwrap_or_default().max(self.forgotten);
         let page = self.pages.get(&name_of(share));
         let (bar, entries) = page.map_or((least, Vec::new()), |it| it.tell(least));
-        Holdings { is_sound: lowest.is_some() && self.is_sure_of(share), bar, entries }
+        let is_sound = self.file.is_read() && self.standing.is_sound_for(env, share, asker);
+        Holdings { is_sound: is_sound && lowest.is_some(), bar, entries }
     }
 
     fn release(&mut self, key: PublicKey, entries: &Entries) {
@@ -338,17 +350,28 @@ impl Keeper {
             }
         }
         self.send_answers(env, out);
+        self.handle_deferred(env, out);
         if std::mem::take(&mut self.standing.has_changed) {
             self.file.rewrite();
         }
         if self.file.wake_at() <= env.now {
             let first =
                 [KeptLine::Forgotten(self.forgotten), KeptLine::Heading(self.standing.heading)];
-            let learnt = self.standing.recovery.iter().flat_map(|it| &it.learnt);
+            let progress = self.standing.recovery.iter().flat_map(|it| it.progress.lines());
             self.file.begin_task(env.now, || {
-                let first = first.into_iter().chain(learnt.map(|&it| KeptLine::Learnt(it)));
-                first.chain(lines(&self.pages, &self.peers)).collect()
+                first.into_iter().chain(progress).chain(lines(&self.pages, &self.peers)).collect()
             });
+        }
+    }
+
+    /// Each has one more chance once the roll has been weighed, since its leader asks again anyway.
+    fn handle_deferred(&mut self, env: &Env, out: &mut Outputs) {
+        if self.standing.has_weighed_roll() {
+            for (key, (nonce, book)) in std::mem::take(&mut self.deferred) {
+                let from = env.cluster.index_of(&key);
+                _ = from.map(|from| self.handle(env, out, from, (nonce, &book)));
+            }
+            self.deferred.clear();
         }
     }
 
@@ -375,8 +398,6 @@ impl Keeper {
     fn send_answers(&mut self, env: &Env, out: &mut Outputs) {
         if std::mem::take(&mut self.standing.has_fallen) {
             self.file.drop_answers();
-        } else if self.standing.awaits_roll(env) {
-            return;
         }
         for (key, nonce, answer) in self.file.take_answers() {
             if let Some(to) = env.cluster.index_of(&key) {
@@ -387,7 +408,7 @@ impl Keeper {
 
     fn recall(&mut self, env: &Env, lines: &[KeptLine]) {
         let (mut heading, mut found) = (None, lines.is_empty().then_some(Doubt::New));
-        let mut learnt = BTreeSet::new();
+        let mut progress = Progress::default();
         for &line in lines {
             match line {
                 KeptLine::Booked(name, slot, reference) => {
@@ -399,12 +420,14 @@ impl Keeper {
                 KeptLine::Barred(name, bar) => self.pages.entry(name).or_default().bar = bar,
                 KeptLine::Forgotten(slot) => self.forgotten = slot,
                 KeptLine::Met(key, files) => _ = self.meet(key, files),
-                KeptLine::Learnt(share) => _ = learnt.insert(share),
+                KeptLine::Learnt(_) | KeptLine::Word(..) | KeptLine::Reach(_) => {
+                    progress.read(line)
+                }
                 KeptLine::Heading(it) => heading = Some(it),
                 KeptLine::Found(doubt) => found = Some(doubt),
             }
         }
-        self.standing.begin(env, (heading, learnt), found);
+        self.standing.begin(env, (heading, progress), found);
     }
 }
 

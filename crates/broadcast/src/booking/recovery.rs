@@ -14,6 +14,7 @@ use kestrel_link::wire::keeping::{Holdings, Keeping, Share};
 use kestrel_shred::{PublicKey, Slot};
 
 use super::LAPSE;
+use super::file::KeptLine;
 use super::keepers::{Keepers, epochs_with_bookings};
 use super::rounds::{BATCH, BATCH_GAP, Rounds, cannot_answer};
 
@@ -37,13 +38,50 @@ pub(super) struct Recovery {
     /// When the wait ends.
     from: Time,
     pub(super) wake_at: Time,
+    pub(super) progress: Progress,
     /// Each of these has at most one entry for each member of each epoch that has been held.
-    pub(super) learnt: BTreeSet<Share>,
     queue: VecDeque<Share>,
     inquiries: BTreeMap<Share, Inquiry>,
 }
 
-/// The answers that together hold every booked slot of a share.
+/// How far a recovery has got, which outlasts a restart. It has at most three entries for each member of each epoch.
+#[derive(Default)]
+pub(super) struct Progress {
+    learnt: BTreeSet<Share>,
+    /// For shares that have not been learnt, whose sound *word* this node has taken over: the leader's, or the keepers'
+    /// if it is the leader. Towards that member it is as good as sound, so the two can lose their files in turn.
+    words: BTreeSet<(Share, PublicKey)>,
+    /// No later slot can have been booked before the doubt began.
+    pub(super) reach: Option<Slot>,
+}
+
+impl Progress {
+    pub(super) fn has_learnt(&self, share: Share) -> bool {
+        self.learnt.contains(&share) || self.reach.is_some_and(|it| share.epoch > it)
+    }
+
+    pub(super) fn has_word(&self, share: Share, member: PublicKey) -> bool {
+        self.words.contains(&(share, member))
+    }
+
+    pub(super) fn lines(&self) -> impl Iterator<Item = KeptLine> {
+        let words = self.words.iter().map(|&(share, member)| KeptLine::Word(share, member));
+        let learnt = self.learnt.iter().map(|&it| KeptLine::Learnt(it));
+        learnt.chain(words).chain(self.reach.map(KeptLine::Reach))
+    }
+
+    /// Takes a line of a file, if it is one of those.
+    pub(super) fn read(&mut self, line: KeptLine) {
+        match line {
+            KeptLine::Learnt(share) => _ = self.learnt.insert(share),
+            KeptLine::Word(share, member) => _ = self.words.insert((share, member)),
+            KeptLine::Reach(slot) => self.reach = Some(slot),
+            _ => {}
+        }
+    }
+}
+
+/// Answers about a share that are to be taken over.
 pub(super) struct Verdict {
     pub(super) told: Vec<Holdings>,
     /// Whether keepers have given it. Otherwise it rests on the leader's record.
@@ -58,12 +96,8 @@ struct Inquiry {
 
 impl Recovery {
     pub(super) fn new(now: Time) -> Self {
-        let (from, (learnt, queue, inquiries)) = (now + LAPSE + SLACK, Default::default());
-        Self { from, wake_at: from, learnt, queue, inquiries }
-    }
-
-    pub(super) fn has_learnt(&self, share: Share) -> bool {
-        self.learnt.contains(&share)
+        let (from, (progress, queue, inquiries)) = (now + LAPSE + SLACK, Default::default());
+        Self { from, wake_at: from, progress, queue, inquiries }
     }
 
     /// The shares that may still be booked, and have not been learnt. This node's own are among them.
@@ -75,12 +109,12 @@ impl Recovery {
                 epoch: epoch.spec().first_slot,
             })
         });
-        all.filter(|&it| !self.has_learnt(it))
+        all.filter(|&it| !self.progress.has_learnt(it))
     }
 
     /// Puts a share first, since its leader is waiting.
     pub(super) fn hurry(&mut self, now: Time, share: Share) {
-        if !self.inquiries.contains_key(&share) {
+        if !self.inquiries.contains_key(&share) && !self.progress.has_learnt(share) {
             self.queue.retain(|&it| it != share);
             self.queue.push_front(share);
             self.wake_at = self.wake_at.min(now.max(self.from));
@@ -115,10 +149,18 @@ impl Recovery {
         let mut learnt = Vec::new();
         self.inquiries.retain(|&share, inquiry| {
             let Some(leader) = leader_of(env, share) else { return false };
-            let Some(told) = inquiry.verdict((env, out), (leader, share.epoch), is_damaged) else {
+            let has_record = self.progress.has_word(share, share.leader)
+                || (cannot_answer(out, leader) && !is_damaged);
+            let Some(told) = inquiry.verdict((env, out), (leader, share.epoch), has_record) else {
+                let words = inquiry.words(env, share);
+                let new = words.filter(|it| self.progress.words.insert((share, it.0)));
+                let verdict =
+                    |it: &Holdings| Verdict { told: vec![it.clone()], is_of_keepers: false };
+                learnt.extend(new.map(|it| (share, verdict(it.1))));
                 return env.now < inquiry.rounds.began + TURN;
             };
-            self.learnt.insert(share);
+            self.progress.learnt.insert(share);
+            self.progress.words.retain(|it| it.0 != share);
             learnt.push((share, told));
             false
         });
@@ -142,7 +184,7 @@ impl Recovery {
         while self.inquiries.len() < most
             && let Some(share) = self.queue.pop_front()
         {
-            if !self.has_learnt(share) {
+            if !self.progress.has_learnt(share) {
                 let new = || Inquiry { rounds: Rounds::new(env, out), answers: BTreeMap::new() };
                 self.inquiries.entry(share).or_insert_with(new);
             }
@@ -175,11 +217,21 @@ impl Inquiry {
         self.rounds.ask((env, out), PATIENCE, silent, |_| Keeping::Recall(share));
     }
 
+    /// The sound answers between the leader and a keeper, once it is plain that they do not settle the share.
+    fn words(&self, env: &Env, share: Share) -> impl Iterator<Item = (PublicKey, &Holdings)> {
+        let is_stuck = env.now >= self.rounds.began + PATIENCE;
+        let all = self.answers.iter().map(|(&from, told)| (from, told));
+        all.filter(move |(from, told)| {
+            is_stuck && told.is_sound && [*from, env.public_key].contains(&share.leader)
+        })
+    }
+
+    /// The answers that together hold every booked slot. If this node `has_record`, the leader need not answer.
     fn verdict(
         &self,
         (env, out): (&Env, &Outputs),
         (leader, epoch): (ValidatorIndex, Slot),
-        is_damaged: bool,
+        has_record: bool,
     ) -> Option<Verdict> {
         let (keepers, answer) =
             (Keepers::new(env, Some(leader), epoch), |it| self.answers.get(env.cluster.key(it)));
@@ -204,10 +256,7 @@ impl Inquiry {
             return Some(Verdict { told, is_of_keepers: true });
         }
         // Too few keepers can tell, and those within reach would be enough to book. The leader's own record stands in.
-        let is_leader_sound = match answer(leader) {
-            Some(told) => told.is_sound,
-            None => cannot_answer(out, leader) && !is_damaged,
-        };
+        let is_leader_sound = has_record || answer(leader).is_some_and(|it| it.is_sound);
         let all = keepers.all().map(|it| it.0).chain([leader]).filter_map(answer);
         (is_leader_sound && 3 * heard >= 2 * total)
             .then(|| Verdict { told: all.cloned().collect(), is_of_keepers: false })

@@ -9,11 +9,12 @@ use std::time::Duration;
 use kestrel_link::cluster::epoch::{Epoch, Member, ValidatorIndex};
 use kestrel_link::io::env::Env;
 use kestrel_link::io::outputs::Outputs;
-use kestrel_link::time::{Time, WallOffset, ms};
-use kestrel_link::wire::keeping::{Keeping, Roll};
+use kestrel_link::time::{CLOCK_TOLERANCE, Time, WallOffset, ms};
+use kestrel_link::wire::keeping::{Keeping, Roll, Share};
 use kestrel_shred::{PublicKey, Slot};
 
-use super::keepers::{epochs_with_bookings, last_slot};
+use super::file::Heading;
+use super::keepers::{Keepers, epochs_with_bookings, last_slot};
 use super::rounds::{BATCH, Rounds, cannot_answer};
 
 /// For this long a keeper waits for every member, since the slowest may be the one that knows better.
@@ -64,9 +65,18 @@ impl RollCall {
         self.rounds.ask((env, out), gap, silent, |_| Keeping::Roll(roll(env, file)));
     }
 
+    /// Asks the silent members again soon, since someone waits for their answers.
+    pub(super) fn hurry(&mut self) {
+        self.rounds.hurry(URGENT_GAP);
+    }
+
+    pub(super) fn has_heard(&self, key: &PublicKey) -> bool {
+        self.heard.contains_key(key)
+    }
+
     /// The challenge for a member that has yet to answer, or else 0.
     pub(super) fn challenge_for(&self, key: &PublicKey) -> u64 {
-        if self.heard.contains_key(key) { 0 } else { self.rounds.challenge }
+        if self.has_heard(key) { 0 } else { self.rounds.challenge }
     }
 
     /// Takes a message, and returns whether it was a first answer.
@@ -139,6 +149,46 @@ impl RollCall {
         self.quorums(env, out, file).any(|it| it.deny >= it.agree.max(1))
     }
 
+    /// Whether two thirds of the keepers of `share` know of no file that casts doubt on this one.
+    pub(super) fn backs_file(&self, env: &Env, out: &Outputs, share: Share, file: Heading) -> bool {
+        let agrees = |it: &Heard| {
+            it.known[1] <= file.id && !(file.is_first && (1..file.id).contains(&it.known[0]))
+        };
+        self.keepers_agree(env, out, share, agrees)
+    }
+
+    /// Whether two thirds of the keepers of `share` have told no later time than that of `wall`.
+    pub(super) fn backs_time(
+        &self,
+        env: &Env,
+        out: &Outputs,
+        share: Share,
+        wall: WallOffset,
+    ) -> bool {
+        self.keepers_agree(env, out, share, |it| !is_later(it.wall, wall))
+    }
+
+    /// The leader is left out, as in a booking, since it may have forgotten too. This node is counted.
+    fn keepers_agree(
+        &self,
+        env: &Env,
+        out: &Outputs,
+        share: Share,
+        agrees: impl Fn(&Heard) -> bool,
+    ) -> bool {
+        let keepers = Keepers::new(env, env.cluster.index_of(&share.leader), share.epoch);
+        let (mut total, mut agreeing) = (0, 0);
+        for (rank, member) in asked(env, keepers.epoch).iter().enumerate().take(keepers.end()) {
+            let has_agreed = match self.heard.get(env.cluster.key(member.index)) {
+                Some(heard) => agrees(heard),
+                None => Some(member.index) == env.me || cannot_answer(out, member.index),
+            };
+            total += keepers.weight(rank);
+            agreeing += keepers.weight(rank) * u128::from(has_agreed);
+        }
+        3 * agreeing >= 2 * total
+    }
+
     /// Whether witnesses know a file of this node's from before `file`.
     pub(super) fn knows_earlier(&self, env: &Env, file: u64) -> bool {
         self.witnessed(env, |it| (1..file).contains(&it.known[0])) == Some(true)
@@ -160,7 +210,8 @@ impl RollCall {
     }
 
     /// The highest `value` that *witnesses* have reached, who are over a fifth of the others' stake that is asked in some epoch.
-    /// So one of four equal validators is believed, and a few liars among many cannot idle a keeper.
+    /// So one of four equal validators is believed, and a few liars among many cannot idle a keeper. The largest of the others
+    /// that book is left out of that stake, or a leader that has forgotten too would outweigh those who remember.
     fn witnessed<T: Ord + Copy>(&self, env: &Env, value: impl Fn(&Heard) -> T) -> Option<T> {
         let of_epoch = |epoch| {
             let said =
@@ -168,7 +219,8 @@ impl RollCall {
             let mut said = Vec::from_iter(asked(env, epoch).iter().filter_map(said));
             said.sort_unstable();
             let others = asked(env, epoch).iter().filter(|it| Some(it.index) != env.me);
-            let (total, mut so_far) = (stake(others), 0);
+            let largest = others.clone().filter(|it| it.books_slots).map(|it| it.stake).max();
+            let (total, mut so_far) = (stake(others) - u128::from(largest.unwrap_or(0)), 0);
             said.into_iter().rev().find_map(|(value, stake)| {
                 so_far += u128::from(stake);
                 (5 * so_far > total).then_some(value)
@@ -182,6 +234,11 @@ impl RollCall {
 pub(super) fn roll(env: &Env, file: u64) -> Roll {
     let time = env.cluster.clock().wall.to_wall(env.now);
     Roll { file, time, last_slot: last_slot(env), ..Roll::default() }
+}
+
+/// Whether one clock is ahead of another by more than clocks may differ.
+pub(super) fn is_later(wall: WallOffset, than: WallOffset) -> bool {
+    wall.0 > than.0 && wall.distance(than) > CLOCK_TOLERANCE
 }
 
 /// On the clock only the time is wanted, for which the largest members are enough.

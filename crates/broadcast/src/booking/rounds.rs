@@ -26,6 +26,7 @@ pub(super) struct Rounds {
     /// How many rounds have begun, and the gap after the latest.
     count: u32,
     gap: Duration,
+    asked_at: Time,
     /// Those that the latest round has yet to ask.
     unasked: VecDeque<ValidatorIndex>,
     pub(super) next_at: Time,
@@ -39,6 +40,7 @@ impl Rounds {
             began,
             count: 0,
             gap: SHORT_GAP,
+            asked_at: began,
             unasked: VecDeque::new(),
             next_at: began,
         }
@@ -69,11 +71,17 @@ impl Rounds {
             }
             out.send_message(env, peer, &Message::Keeping(self.challenge, question(peer)));
         }
+        self.asked_at = env.now;
         self.next_at = match (has_asked, self.unasked.is_empty()) {
             (false, _) => Time::NEVER,
             (true, true) => env.now + self.gap,
             (true, false) => env.now + BATCH_GAP,
         };
+    }
+
+    /// Has the next round begin within `gap` of the latest.
+    pub(super) fn hurry(&mut self, gap: Duration) {
+        self.next_at = self.next_at.min(self.asked_at + gap);
     }
 }
 

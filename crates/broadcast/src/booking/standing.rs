@@ -17,33 +17,40 @@ use kestrel_link::io::env::Env;
 use kestrel_link::io::outputs::Outputs;
 use kestrel_link::time::{Time, WallOffset};
 use kestrel_link::wire::keeping::Share;
-use kestrel_shred::Slot;
+use kestrel_shred::{PublicKey, Slot};
 
 use super::HORIZON;
 use super::file::{Doubt, Heading};
 use super::keepers::{epochs_with_bookings, last_slot};
-use super::recovery::{Recovery, Verdict};
-use super::roll::RollCall;
+use super::recovery::{Progress, Recovery, Verdict};
+use super::roll::{RollCall, is_later};
 
 /// On the clock, the peers' time matters only for this long after a start.
 const TIME_IS_ASKED_FOR: Duration = HORIZON.saturating_mul(3);
+
+/// When a process began to keep under its present key, and the wall clock's offset then.
+pub(super) type Began = (Time, WallOffset);
 
 #[derive(Default)]
 pub(super) struct Standing {
     pub(super) heading: Heading,
     /// Whether the heading, or what the operator is told of it, has changed since it was last written.
     pub(super) has_changed: bool,
+    /// What the operator has last been told.
+    reported: Option<Doubt>,
     pub(super) roll_call: Option<RollCall>,
+    /// The shares of held epochs whose keepers have backed the present file, or on the clock the time.
+    backed: BTreeSet<Share>,
     /// There is one exactly while the doubt is `Lost` or `Damaged`.
     pub(super) recovery: Option<Recovery>,
     /// Witnesses are believed once in each process, so that they cannot keep it in doubt.
     was_contradicted: bool,
-    /// Under consensus: whether the peers have had their chance to tell of a later file.
+    /// Whether over two thirds have told of its file or their time, and the rest have had their chance.
     has_called_roll: bool,
     /// Whether it has fallen into doubt since the keeper last looked, so that the answers that wait may be wrong.
     pub(super) has_fallen: bool,
-    /// On the clock: whether the peers have had their chance to tell the time, and what they have told.
-    pub(super) peers_time: (bool, Option<WallOffset>),
+    /// On the clock, the time that witnesses have told.
+    peers_time: Option<WallOffset>,
     /// When the roll call's answers are next weighed.
     pub(super) review_at: Option<Time>,
 }
@@ -61,7 +68,7 @@ impl Standing {
     pub(super) fn begin(
         &mut self,
         env: &Env,
-        (heading, learnt): (Option<Heading>, BTreeSet<Share>),
+        (heading, progress): (Option<Heading>, Progress),
         found: Option<Doubt>,
     ) {
         let blank = Heading { id: new_id(env, 0), term: env.term, ..Heading::default() };
@@ -70,9 +77,14 @@ impl Standing {
             (Some(Doubt::New), _) => (self.heading.doubt, self.heading.is_first) = (found, true),
             (Some(doubt), _) => self.fall_into(env, doubt, 0),
             (None, None | Some(Doubt::New)) => {}
-            (None, Some(_)) => self.recovery.insert(Recovery::new(env.now)).learnt = learnt,
+            (None, Some(_)) => self.recovery.insert(Recovery::new(env.now)).progress = progress,
         }
         self.follow_term(env);
+    }
+
+    /// Forgets what the peers have said, which was about another file or key.
+    pub(super) fn call_roll_anew(&mut self) {
+        (self.roll_call, self.backed, self.has_called_roll, self.peers_time) = Default::default();
     }
 
     /// In another term, another host may have booked under this node's key.
@@ -87,25 +99,75 @@ impl Standing {
         self.heading.doubt = self.heading.doubt.max(Some(doubt));
         self.heading.id = new_id(env, known.max(self.heading.id));
         (self.heading.is_first, self.has_fallen) = (false, true);
-        (self.roll_call, self.recovery) = (None, Some(Recovery::new(env.now)));
+        self.call_roll_anew();
+        self.recovery = Some(Recovery::new(env.now));
         (self.has_changed, self.review_at) = (true, Some(env.now));
     }
 
     /// Whether the keeper knows every booking of `share` that it has had a part in.
     pub(super) fn is_sure_of(&self, share: Share) -> bool {
         self.heading.doubt.is_none()
-            || self.recovery.as_ref().is_some_and(|it| it.has_learnt(share))
+            || self.recovery.as_ref().is_some_and(|it| it.progress.has_learnt(share))
     }
 
-    /// Whether its answers must wait, since the peers may be about to tell of a later file.
+    /// Whether it knows all of `share` that `asker` needs to be told.
+    pub(super) fn is_sound_for(&self, env: &Env, share: Share, asker: PublicKey) -> bool {
+        let has_word = self.recovery.as_ref().is_some_and(|it| it.progress.has_word(share, asker));
+        !self.awaits_roll(env) && (self.is_sure_of(share) || has_word)
+    }
+
+    /// Whether the peers may be about to tell of a later file.
     pub(super) fn awaits_roll(&self, env: &Env) -> bool {
         !self.has_called_roll && epochs_with_bookings(env).next().is_some()
     }
 
-    /// The doubt for which it books nothing for some leader, unless that is only the doubt of a new keeper.
+    /// Whether enough members have answered, and every answer so far has been weighed.
+    pub(super) fn has_weighed_roll(&self) -> bool {
+        self.has_called_roll && self.review_at.is_none()
+    }
+
+    /// Whether the roll call lets it book slots of `share` (B13). If not, the silent members are soon asked again.
+    pub(super) fn check_roll(
+        &mut self,
+        env: &Env,
+        out: &Outputs,
+        share: Share,
+        began: Began,
+    ) -> bool {
+        let is_on_clock = !env.schedule().is_opened_by_client();
+        if self.backed.contains(&share) || (is_on_clock && env.now >= began.0 + TIME_IS_ASKED_FOR) {
+            return true;
+        }
+        let (wall, is_weighed) = (self.wall_at_start(began), self.has_weighed_roll());
+        let Some(call) = &mut self.roll_call else { return false };
+        let is_backed = match is_on_clock {
+            true => self.has_called_roll && call.backs_time(env, out, share, wall),
+            false => is_weighed && call.backs_file(env, out, share, self.heading),
+        };
+        match is_backed {
+            true => _ = self.backed.insert(share),
+            false => call.hurry(),
+        }
+        is_backed
+    }
+
+    /// The time to go by, since the keeper's own clock may have been set back before it started.
+    pub(super) fn wall_at_start(&self, (_, own): Began) -> WallOffset {
+        self.peers_time.filter(|&it| is_later(it, own)).unwrap_or(own)
+    }
+
+    /// The doubt for which it books nothing for some leader, unless that is only the doubt of a new keeper, or it only
+    /// waits for members to come up.
     pub(super) fn doubt(&self, env: &Env) -> Option<Doubt> {
-        let mut lacking = self.recovery.as_ref()?.lacking(env);
-        self.heading.doubt.filter(|_| lacking.any(|it| it.leader != env.public_key))
+        let recovery = self.recovery.as_ref()?;
+        let first_epoch = epochs_with_bookings(env).next()?.spec().first_slot;
+        let is_up = |key| self.roll_call.as_ref().is_some_and(|it| it.has_heard(&key));
+        let is_held_up = |it: Share| {
+            it.leader != env.public_key
+                && !recovery.progress.has_word(it, it.leader)
+                && (it.epoch == first_epoch || is_up(it.leader))
+        };
+        self.heading.doubt.filter(|_| recovery.lacking(env).any(is_held_up))
     }
 
     pub(super) fn review_by(&mut self, time: Time) {
@@ -113,9 +175,10 @@ impl Standing {
     }
 
     /// Looks again at whom and what to ask.
-    pub(super) fn follow_epochs(&mut self, now: Time) {
-        self.review_by(now);
-        self.roll_call.iter_mut().for_each(|it| it.rounds.next_at = now);
+    pub(super) fn follow_epochs(&mut self, env: &Env) {
+        self.review_by(env.now);
+        self.roll_call.iter_mut().for_each(|it| it.rounds.next_at = env.now);
+        self.backed.retain(|it| env.cluster.governs_slot(it.epoch));
     }
 
     pub(super) fn wake_at(&self) -> Time {
@@ -128,15 +191,14 @@ impl Standing {
     pub(super) fn take_time(&mut self, env: &Env, out: &mut Outputs, began: Time) {
         self.review_at = None;
         if env.now >= began + TIME_IS_ASKED_FOR {
-            (self.roll_call, self.peers_time.0) = (None, true);
+            (self.roll_call, self.has_called_roll) = (None, true);
         } else if epochs_with_bookings(env).next().is_some() || self.roll_call.is_some() {
             let call = self.roll_call.get_or_insert_with(|| RollCall::new(env, out));
             call.ask(env, out, 0, true);
             let is_over = call.is_over(env, out);
-            let has_heard = self.peers_time.0 || (is_over && call.has_quorum(env, out));
-            self.peers_time = (has_heard, call.wall_offset(env));
-            let next = if is_over { began + TIME_IS_ASKED_FOR } else { call.patience_ends() };
-            self.review_at = (!has_heard).then_some(next);
+            self.has_called_roll |= is_over && call.has_quorum(env, out);
+            self.peers_time = call.wall_offset(env);
+            self.review_at = (!is_over && !self.has_called_roll).then_some(call.patience_ends());
         }
     }
 
@@ -154,17 +216,22 @@ impl Standing {
                 self.review(env, out);
             }
         }
-        let lacked = self.doubt(env);
         let Some(recovery) = &mut self.recovery else { return Lessons::default() };
         let shares = recovery.tick(env, out, self.heading.doubt == Some(Doubt::Damaged));
         // Slots may have been booked in epochs that this node has yet to be given again.
         let call = self.roll_call.as_ref().filter(|it| it.has_quorum(env, out));
         let has_epochs = call.is_some_and(|it| it.last_slot(env) <= last_slot(env));
-        let bar = first_epoch.filter(|_| has_epochs && recovery.lacking(env).next().is_none());
+        let first_lacking = recovery.lacking(env).next().map(|it| it.epoch);
+        let bar = first_epoch.filter(|_| has_epochs && first_lacking.is_none());
         if bar.is_some() {
             (self.heading.doubt, self.recovery) = (None, None);
+        } else if has_epochs && first_lacking > first_epoch && recovery.progress.reach.is_none() {
+            // Without the coming epochs, the doubt would end here. So it does not extend to those that are given later.
+            (recovery.progress.reach, self.has_changed) = (Some(last_slot(env)), true);
         }
-        self.has_changed |= bar.is_some() || !shares.is_empty() || self.doubt(env) != lacked;
+        let doubt = self.doubt(env);
+        let is_news = std::mem::replace(&mut self.reported, doubt) != doubt;
+        self.has_changed |= bar.is_some() || !shares.is_empty() || is_news;
         Lessons { shares, bar: bar.unwrap_or_default() }
     }
 
@@ -183,7 +250,7 @@ impl Standing {
         } else if !is_over {
             self.review_by(call.patience_ends());
         } else {
-            self.has_called_roll = true;
+            self.has_called_roll |= call.has_quorum(env, out);
             if is_new && call.knows_only(env, out, id) {
                 (self.heading.doubt, self.has_changed) = (None, true);
             }

@@ -31,6 +31,8 @@ fn line(line: KeptLine) -> Option<String> {
             format!("file {id} {term} {standing}\n")
         }
         KeptLine::Learnt(it) => format!("learnt {} {}\n", it.leader, it.epoch),
+        KeptLine::Word(it, member) => format!("word {} {} {member}\n", it.leader, it.epoch),
+        KeptLine::Reach(slot) => format!("reach {slot}\n"),
         KeptLine::Found(_) => return None,
     })
 }
@@ -52,6 +54,8 @@ fn parse(line: &str) -> Option<KeptLine> {
         let is_of_first_epoch = ["later", "first"].iter().position(|&it| it == epochs)? == 1;
         Some(PageName { key: key.parse().ok()?, is_of_first_epoch })
     };
+    let share =
+        |key: &str, epoch| Some(Share { leader: key.parse().ok()?, epoch: Slot(number(epoch)?) });
     Some(match Vec::from_iter(line.split_whitespace())[..] {
         ["booked", key, epochs, slot, it] => {
             KeptLine::Booked(page(key, epochs)?, Slot(number(slot)?), Reference(number(it)?))
@@ -64,9 +68,9 @@ fn parse(line: &str) -> Option<KeptLine> {
         ["met", key, lowest, highest] => {
             KeptLine::Met(key.parse().ok()?, [number(lowest)?, number(highest)?])
         }
-        ["learnt", key, epoch] => {
-            KeptLine::Learnt(Share { leader: key.parse().ok()?, epoch: Slot(number(epoch)?) })
-        }
+        ["learnt", key, epoch] => KeptLine::Learnt(share(key, epoch)?),
+        ["word", key, epoch, member] => KeptLine::Word(share(key, epoch)?, member.parse().ok()?),
+        ["reach", slot] => KeptLine::Reach(Slot(number(slot)?)),
         ["file", id, term, standing] => {
             let (doubt, is_first) = STANDINGS.iter().find(|it| it.1 == standing)?.0;
             KeptLine::Heading(Heading { id: number(id)?, term: number(term)?, doubt, is_first })

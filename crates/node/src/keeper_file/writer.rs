@@ -258,6 +258,8 @@ mod tests {
             KeptLine::Released(page(true), Slot(5), Reference(1)),
             booked(6),
             KeptLine::Learnt(Share { leader: KEY, epoch: Slot(50) }),
+            KeptLine::Word(Share { leader: KEY, epoch: Slot(90) }, PublicKey([9; 32])),
+            KeptLine::Reach(Slot(99)),
         ];
         writer.run(KeeperTask::Replace(lines[..5].to_vec())).unwrap();
         writer.run(KeeperTask::Append(lines[5..].to_vec())).unwrap();

@@ -192,6 +192,90 @@ fn a_keeper_gives_no_answer_before_its_peers_could_tell_of_a_later_file() {
     assert!(net.signs(0, 6));
 }
 
+// Bug 3740.
+#[test]
+fn a_keeper_that_starts_on_an_older_file_books_nothing_until_the_leaders_keepers_have_answered() {
+    // First it is alone, and then it reaches only the leader, which has forgotten too.
+    for (stakes, away) in [([1; 4], &[1][..]), ([55, 15, 15, 15], &[0, 1])] {
+        let mut net = started(by_consensus(stakes));
+        let first_file = net.nodes[1].kept.clone();
+        net.restart_with(1, Vec::clear);
+        net.run(5000);
+        net.cut_off(&[3]);
+        assert!(net.signs(0, 5));
+        net.cut_off(away);
+        net.nodes[1].kept = first_file;
+        net.restart_with(0, Vec::clear);
+        net.restart(1, 1);
+        net.nodes[0].core.expect_slot(net.now, Slot(5)).unwrap();
+        net.run(2500);
+        net.cut_off(&[]);
+        assert!((0..8).all(|_| !net.signs(0, 5)));
+        assert!(net.signs(0, 6));
+    }
+}
+
+#[test]
+fn a_keeper_whose_roll_nobody_has_answered_tells_no_other_keeper_that_it_is_sound() {
+    let mut net = started(by_consensus([10, 1, 1, 1]));
+    let first_file = net.nodes[1].kept.clone();
+    net.cut_off(&[2]);
+    net.restart_with(1, Vec::clear);
+    net.run(5000);
+    assert!(net.signs(0, 5));
+    net.cut_off(&[0]);
+    net.nodes[1].kept = first_file;
+    net.restart(1, 1);
+    net.restart_with(3, LOSSES[1]);
+    net.run(6000);
+    net.cut_off(&[1]);
+    net.restart(0, 0);
+    assert!((0..8).all(|_| !net.signs(0, 5)));
+    assert!(net.signs(0, 6));
+}
+
+#[test]
+fn a_keeper_that_was_cut_off_from_its_start_on_books_within_seconds_of_the_cuts_end() {
+    for (count, down) in [(2, &[][..]), (4, &[3])] {
+        for minutes in 1..4 {
+            let mut net = started(by_consensus(vec![1; count]));
+            net.cut_off(&[1]);
+            net.restart(1, 1);
+            net.run(minutes * 67_000);
+            net.cut_off(down);
+            assert!((5..7).any(|slot| net.signs(0, slot)), "{count} validators");
+        }
+    }
+}
+
+// Bug 3742.
+#[test]
+fn a_large_leader_that_has_forgotten_too_does_not_outvote_the_keeper_that_remembers() {
+    for stakes in [[55, 15, 15, 15], [55, 28, 15, 2]] {
+        let mut net = started(by_consensus(stakes));
+        net.cut_off(&[3]);
+        assert!(net.signs(0, 5));
+        net.cut_off(&[0, 1]);
+        [0, 1].into_iter().for_each(|node| net.restart_with(node, Vec::clear));
+        for away in [&[0, 1][..], &[2], &[]] {
+            net.cut_off(away);
+            assert!((0..8).all(|_| !net.signs(0, 5)));
+        }
+        assert!(net.signs(0, 6));
+    }
+}
+
+#[test]
+fn one_small_keeper_that_knows_an_earlier_file_is_believed_beside_a_large_leader() {
+    let mut net = Net::new(by_consensus([55, 15, 15, 15]), AMPLE);
+    net.cut_off(&[3]);
+    assert!(net.signs(0, 5));
+    [0, 1].into_iter().for_each(|node| net.restart_with(node, Vec::clear));
+    net.cut_off(&[]);
+    assert!((0..8).all(|_| !net.signs(0, 5)));
+    assert!(net.signs(0, 6));
+}
+
 // Bug 3663.
 #[test]
 fn a_keeper_that_is_given_an_epoch_after_its_recovery_learns_that_epochs_bookings_too() {
@@ -226,6 +310,91 @@ fn what_a_keeper_has_learnt_outlasts_a_restart_although_a_coming_epoch_keeps_it_
         net.add_later_epoch(node, &[1, 2, 3]);
     }
     assert_eq!([5, 6].map(|slot| net.signs(0, slot)), [false, true]);
+}
+
+/// Two validators, of which these lose their files in turn while they hold an epoch with two more that are not up.
+fn after_losses_before_a_larger_epoch(losers: &[usize]) -> Net {
+    let mut net = started(ValidatorFile { last_slot: Some(Slot(49)), ..by_consensus([1; 2]) });
+    (0..2).for_each(|node| net.add_later_epoch(node, &[1, 2, 3]));
+    for &node in losers {
+        net.restart_with(node, Vec::clear);
+        net.add_later_epoch(node, &[1, 2, 3]);
+        net.run(5000);
+    }
+    net
+}
+
+fn start_newcomer(net: &mut Net) {
+    let node = net.boot(2);
+    net.nodes.push(node);
+    net.add_later_epoch(2, &[1, 2, 3]);
+}
+
+// Bug 3743.
+#[test]
+fn keepers_that_lose_their_files_in_turn_sign_in_a_coming_epoch_once_three_of_its_four_are_up() {
+    for losers in [&[0, 1][..], &[1, 0], &[0, 1, 0], &[1, 0, 1]] {
+        let mut net = after_losses_before_a_larger_epoch(losers);
+        assert_eq!(net.doubt(1), None, "{losers:?}: it has learnt all that it can");
+        for node in 0..2 {
+            net.restart(node, node);
+            net.add_later_epoch(node, &[1, 2, 3]);
+        }
+        start_newcomer(&mut net);
+        assert!((50..56).any(|slot| net.signs(0, slot)), "{losers:?}");
+    }
+}
+
+#[test]
+fn keepers_that_a_coming_epoch_holds_in_doubt_have_nothing_to_learn_of_the_epochs_after_it() {
+    let mut net = after_losses_before_a_larger_epoch(&[0, 1]);
+    for node in 0..2 {
+        net.restart(node, node);
+        net.add_later_epoch(node, &[1, 2, 3]);
+    }
+    start_newcomer(&mut net);
+    for node in 0..3 {
+        net.nodes[node].core.add_epoch(net.now, epoch(1000, 1999, &[1, 2, 3])).unwrap();
+    }
+    assert!((1000..1006).any(|slot| net.signs(0, slot)));
+}
+
+#[test]
+fn the_word_that_a_leader_and_a_keeper_keep_of_each_other_has_the_slots_that_were_signed() {
+    for losers in [[0, 1], [1, 0]] {
+        let mut net = started(by_consensus([1; 4]));
+        net.cut_off(&[3]);
+        assert!(net.signs(0, 5));
+        net.cut_off(&[2, 3]);
+        for node in losers {
+            net.restart_with(node, LOSSES[2]);
+            net.run(5000);
+        }
+        net.cut_off(&[2]);
+        assert!((0..8).all(|_| !net.signs(0, 5)), "{losers:?}");
+        assert!(net.signs(0, 6), "{losers:?}");
+    }
+}
+
+// Bug 3741.
+#[test]
+fn on_the_clock_a_large_leader_that_has_gone_back_with_a_keeper_does_not_tell_it_the_time() {
+    for stakes in [[55, 15, 15, 15], [55, 28, 15, 2]] {
+        let mut net = started(on_clock(stakes));
+        net.cut_off(&[3]);
+        net.run_to_slot(19);
+        let right = net.cluster.clone();
+        net.cluster = (*right).clone().with_wall_offset(WallOffset::from_ms(-4000)).into();
+        net.cut_off(&[0, 1]);
+        [0, 1].into_iter().for_each(|node| net.restart(node, node));
+        net.cluster = right;
+        net.run(3500);
+        net.cut_off(&[2]);
+        let again = net.nodes[0].core.link().cluster().clock().start(Slot(20));
+        net.run((again - net.now).as_millis() as u64);
+        let outcome = net.attempt(0, 20);
+        assert!(matches!(outcome, Err(NotBooked(..))), "{stakes:?}: {outcome:?}");
+    }
 }
 
 // Bug 3668.
