@@ -107,6 +107,16 @@ fn from_the_leader(sent: &[Sent]) -> Vec<(u16, u8)> {
     shreds.map(|it| (it.number, it.index)).collect()
 }
 
+/// The mean number of bare shreds in a datagram, where those that leave for one peer at once share them.
+fn bare_shreds_in_a_datagram(sent: &[Sent]) -> f64 {
+    let mut at_once = BTreeMap::<_, usize>::new();
+    for sent in sent.iter().filter(|it| matches!(it.body, Body::Bare(..))) {
+        *at_once.entry((sent.at, sent.from, sent.to)).or_default() += 1;
+    }
+    let datagrams: usize = at_once.values().map(|it| it.div_ceil(8)).sum();
+    at_once.values().sum::<usize>() as f64 / datagrams as f64
+}
+
 #[test]
 fn held_sets_leave_in_batches_that_fill_jumbo_datagrams() {
     // Eight sets of the slower stream would take too long to come, and a band has two shreds of each.
@@ -120,14 +130,25 @@ fn held_sets_leave_in_batches_that_fill_jumbo_datagrams() {
 #[test]
 fn a_leaf_on_jumbo_paths_gets_nearly_full_datagrams_although_its_relays_get_pieces() {
     for sets in [32, 16] {
-        let mut at_once = BTreeMap::<_, usize>::new();
-        for sent in stream_evenly(sets).iter().filter(|it| matches!(it.body, Body::Bare(..))) {
-            *at_once.entry((sent.at, sent.from, sent.to)).or_default() += 1;
-        }
-        let datagrams: usize = at_once.values().map(|it| it.div_ceil(8)).sum();
-        let mean = at_once.values().sum::<usize>() as f64 / datagrams as f64;
+        let mean = bare_shreds_in_a_datagram(&stream_evenly(sets));
         assert!(mean > 6.0, "{mean} shreds in a datagram");
     }
+}
+
+#[test]
+fn a_first_wave_that_comes_long_after_its_slot_still_fills_jumbo_datagrams() {
+    let (mut net, block) = (jumbo_net(), bytes(8 * SET - 1, 1));
+    net.run_to_slot(12);
+    net.with(0, |it, now| it.begin_block(now, Slot(12), None)).unwrap();
+    net.run(800);
+    net.record();
+    net.with(0, |it, now| it.append_block(now, Slot(12), block.clone().into())).unwrap();
+    net.with(0, |it, now| it.finish_block(now, Slot(12))).unwrap();
+    net.run(500);
+    let block = id_of(&net.shred(12, None, &block));
+    assert!(net.nodes[1..].iter().all(|node| node.completed(block).is_some()));
+    let mean = bare_shreds_in_a_datagram(&net.recorded());
+    assert!(mean > 6.0, "{mean} shreds in a datagram");
 }
 
 #[test]

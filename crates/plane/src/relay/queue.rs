@@ -122,10 +122,13 @@ impl RelayQueue {
         served: BTreeSet<ValidatorIndex>,
     ) {
         let children = wave.trees.children_key(shred.signed_header().number, shred.index());
-        // A recipient's budget may have room for only a few packets.
+        let full = out.shreds_in_a_datagram();
+        let longest = longest_run_in_datagrams(out.link_rate(env), full);
+        // A recipient's budget may have room for only a few datagrams. Those of a lap hold whole shreds.
         let most = match wave.is_spare_traffic(env) {
-            true => 1,
-            false => longest_run_in_datagrams(out.link_rate(env), out.shreds_in_a_datagram()),
+            true if wave.id.is_later_wave() => longest.min(full * 3 / 4).max(1),
+            true => longest.min(full),
+            false => longest,
         };
         self.waiting.push(env.now, (origin, children, served), shred, most);
     }
@@ -151,9 +154,9 @@ impl RelayQueue {
             {
                 if let Some(go_on) = out.link_busy_until(env, priority) {
                     return go_on;
-                } else if claim.is_none_or(|it| {
-                    purse.budgets.lock().recipients.admit(env, it, child, run.wire_len())
-                }) {
+                } else if claim
+                    .is_none_or(|it| purse.budgets.lock().recipients.admit(env, it, child, run))
+                {
                     sending.send_next(env, out, pause);
                 } else if wave.id.is_later_wave() {
                     // One recipient must not hold up the others.
@@ -248,7 +251,6 @@ impl Wave<'_> {
             && env.now < *since + wait
             // A block of one set has nothing to fill a datagram with, and few shreds to spare.
             && shreds.iter().any(|it| !it.signed_header().last)
-            && !self.is_spare_traffic(env)
             && (*origin != Origin::Parent || self.is_part_of_a_band(shreds));
         may_grow.then_some(*since + wait)
     }

@@ -10,6 +10,7 @@ use std::time::Duration;
 use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::env::Env;
 use kestrel_link::io::outputs::IP_UDP_BYTES;
+use kestrel_link::io::run::Run;
 use kestrel_link::rate_limiter::Rate;
 use kestrel_link::time::{Time, ms};
 use kestrel_link::wire::relay_map::RelayMapId;
@@ -103,26 +104,20 @@ pub(super) struct RecipientBudgets {
 }
 
 impl RecipientBudgets {
-    /// Charges a datagram of `len` bytes to the budget of `to`, unless the claim's leader has had its part.
-    pub(super) fn admit(
-        &mut self,
-        env: &Env,
-        claim: Claim,
-        to: ValidatorIndex,
-        len: usize,
-    ) -> bool {
+    /// Charges `run` to the budget of `to`, unless the claim's leader has had its part.
+    pub(super) fn admit(&mut self, env: &Env, claim: Claim, to: ValidatorIndex, run: &Run) -> bool {
         self.budgets.resize_with(self.budgets.len().max(to.get() + 1), Budget::default);
         let budget = &mut self.budgets[to.get()];
         budget.drain(env.now);
         let Claim { leader, rate, current_until, is_later_wave } = claim;
-        let cost = rate.time_for(len + IP_UDP_BYTES);
+        let cost = rate.time_for(run.wire_len() + run.len() * IP_UDP_BYTES);
         let Some(own) = budget.backlogs.iter().position(|it| it.leader == leader) else {
             budget.backlogs.push(Backlog { leader, time: cost, current_until });
             return true;
         };
         budget.backlogs[own].current_until = current_until.max(budget.backlogs[own].current_until);
         let part = BURST * budget.backlogs[own].weight(env.now) / budget.total_weight(env.now);
-        let burst = part.max(cost * BURST_TREES);
+        let burst = part.max(cost / run.len() as u32 * BURST_TREES);
         let backlog = &mut budget.backlogs[own].time;
         let is_admitted = *backlog <= if is_later_wave { burst } else { burst / 2 };
         if is_admitted {
