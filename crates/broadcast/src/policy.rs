@@ -26,8 +26,9 @@ pub const WATCH_BEFORE_SLOT: Duration = ms(1500);
 pub(crate) const CLOSE_PROBE_SPACING: Duration = Duration::from_micros(200);
 /// Tuned (`crash-at-peak`): the longest that a close watch leaves a member alone, in 2,000 members.
 pub(crate) const CLOSE_PROBE_GAP: Duration = ms(500);
-/// Derived: among more members than this, a leader's panels and one call for each map take fewer probes than a close watch.
-pub(crate) const MOST_WATCHED_THROUGHOUT: usize = 64;
+/// Derived: up to this many members, a leader's panels hold half of them. It can then afford to watch them all closely,
+/// and its own queues are a fair sample of theirs.
+pub(crate) const FEW_MEMBERS: usize = 64;
 /// Tuned (`uneven-machines`): a leader of more members measures one in this time, until it has made its map.
 pub(crate) const EARLY_PROBE_SPACING: Duration = ms(2);
 /// Tuned (`uneven-machines`): the least time between two of its probes of a member that sends it an echo.

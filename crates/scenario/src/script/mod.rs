@@ -30,7 +30,7 @@ pub use self::block::{Cheat, ScriptedSlot, Version};
 pub use self::epochs::ScriptedEpoch;
 pub use self::faults::ScriptedFault;
 pub use self::played::{Deed, Played};
-pub use self::validators::{offline_address, offline_node};
+pub use self::validators::offline_node;
 pub use self::weather::Weather;
 use crate::rng;
 use crate::scenario::{Scenario, ScenarioError};

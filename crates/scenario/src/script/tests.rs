@@ -428,7 +428,7 @@ fn the_validator_file_has_the_declared_links_and_the_limit_on_blocks() {
         "blocks.max = '50kB'
          network = { link_mbit = 500, top_link_mbit = 700, declared_link_mbit = 1000 }",
     );
-    let file = script.validator_file(0, offline_address);
+    let file = script.validator_file(0, |node| script.offline_address(node));
     assert_eq!(file.max_block_bytes, 50_000);
     assert!(script.offline_epoch(0).validators.iter().all(|it| it.link_mbit == 1000));
     assert_eq!([0, 19].map(|node| script.world.nodes[node].link_mbit), [700, 500]);

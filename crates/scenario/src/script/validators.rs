@@ -61,12 +61,21 @@ impl Script {
         epoch.members().map(entry).collect()
     }
 
+    /// The made-up address of `node`, for when no packet meets a socket. The nodes of one of the scenario's machines have
+    /// the IP address of its first.
+    pub fn offline_address(&self, node: usize) -> SocketAddr {
+        let first =
+            self.scenario.machines.as_ref().map_or(node, |_| node % self.scenario.network.hosts);
+        (Ipv4Addr::from_bits(FIRST_OFFLINE_ADDRESS + first as u32), (1 + node - first) as u16)
+            .into()
+    }
+
     /// One of [`epochs`](Self::epochs) as consensus gives it to a node, with made-up addresses.
     pub fn offline_epoch(&self, epoch: usize) -> EpochSpec {
         EpochSpec {
             first_slot: self.epochs[epoch].first_slot,
             last_slot: self.epochs[epoch].last_slot.unwrap_or(EpochSpec::NO_END),
-            validators: self.validators(epoch, offline_address),
+            validators: self.validators(epoch, |node| self.offline_address(node)),
             leaders: self.listed_leaders(epoch),
             max_block_bytes: None,
             features: Default::default(),
@@ -87,7 +96,7 @@ impl Script {
         count: usize,
     ) -> Result<Cluster, ScenarioError> {
         let add = |cluster: Cluster, epoch| cluster.with_epoch(self.offline_epoch(epoch));
-        Cluster::new(self.validator_file(genesis_unix_ms, offline_address))
+        Cluster::new(self.validator_file(genesis_unix_ms, |node| self.offline_address(node)))
             .and_then(|first| (1..count).try_fold(first, add))
             .map_err(|error| ScenarioError::Invalid(error.to_string()))
     }
@@ -109,13 +118,9 @@ impl Script {
 
 const FIRST_OFFLINE_ADDRESS: u32 = Ipv4Addr::new(10, 0, 0, 1).to_bits();
 
-/// The made-up address of `node`, for when no packet meets a socket.
-pub fn offline_address(node: usize) -> SocketAddr {
-    (Ipv4Addr::from_bits(FIRST_OFFLINE_ADDRESS + node as u32), 1).into()
-}
-
-/// The node whose [`offline_address`] is `address`.
+/// The node whose [`Script::offline_address`] is `address`.
 pub fn offline_node(address: SocketAddr) -> Option<usize> {
     let SocketAddr::V4(address) = address else { return None };
-    Some(address.ip().to_bits().checked_sub(FIRST_OFFLINE_ADDRESS)? as usize)
+    let first = address.ip().to_bits().checked_sub(FIRST_OFFLINE_ADDRESS)?;
+    Some(first as usize + usize::from(address.port().checked_sub(1)?))
 }

@@ -90,7 +90,7 @@ pub fn announcement(net: &Net, signer: usize, slot: u64, id: RelayMapId, map: &R
 }
 
 /// The map with `id` that the leader of `slot` announced among the `sent` packets.
-fn announced_map(net: &Net, sent: &[Sent], slot: u64, id: RelayMapId) -> RelayMap {
+pub fn announced_map(net: &Net, sent: &[Sent], slot: u64, id: RelayMapId) -> RelayMap {
     let part = sent.iter().find_map(|sent| match message(&sent.body)? {
         Message::RelayMap(part) if (part.slot, part.id) == (Slot(slot), id) => Some(part),
         _ => None,

@@ -2,7 +2,11 @@
 //!
 //! Nothing confirms an announcement, so it is repeated for as long as that does not hold up the block. A
 //! node that misses every copy is usually shown the map by a peer, and otherwise asks for it.
+//!
+//! Among many members the copies are more datagrams than the block, and would fill the queue of its leader's machine just
+//! ahead of it. So there the map is repeated once, and only to those for whom asking would hold up the block's end.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use kestrel_link::cluster::epoch::ValidatorIndex;
@@ -14,7 +18,10 @@ use kestrel_link::wire::packet::Body;
 use kestrel_link::wire::relay_map::RelayMapPart;
 use kestrel_shred::Slot;
 
-/// The copies that each member is sent in each round. The kernel sends two at once for the price of one, and the rounds
+use crate::leader::routing::FirstWavePlan;
+use crate::policy::{FEW_MEMBERS, LOSS_WORTH_A_SECOND_COPY};
+
+/// The copies that each of few members is sent in each round. The kernel sends two at once for the price of one, and the rounds
 /// keep a run of losses from taking all.
 const ROUNDS: [usize; 2] = [1, 2];
 const MOST_COPIES: usize = ROUNDS[0] + ROUNDS[1];
@@ -24,20 +31,34 @@ const LONGEST_LEAD: Duration = ms(600);
 
 pub(in crate::leader) struct Announcement {
     parts: Vec<Body>,
-    /// The heaviest first.
-    audience: Vec<ValidatorIndex>,
-    /// How many validators have been sent the map, counting each round anew.
-    told: usize,
+    /// The members that have yet to be sent the map, the heaviest first, and those that are then to be sent it again.
+    rounds: [VecDeque<ValidatorIndex>; 2],
+    /// How many copies each is sent in each round.
+    copies: [usize; 2],
     /// No copy after the first is sent later than this.
     repeat_until: Time,
 }
 
 impl Announcement {
-    pub(in crate::leader) fn new(env: &Env, slot: Slot, parts: Vec<RelayMapPart>) -> Self {
+    /// The announcement of `plan`, whose map has these `parts`, for a block that `comes_whole` or as a stream.
+    pub(in crate::leader) fn new(
+        env: &Env,
+        slot: Slot,
+        (plan, parts): (&FirstWavePlan, Vec<RelayMapPart>),
+        comes_whole: bool,
+    ) -> Self {
         let parts = Vec::from_iter(parts.into_iter().map(|part| Message::RelayMap(part).encode()));
-        let members = env.cluster.epoch(slot).members().iter().map(|member| member.index);
-        let audience = members.filter(|&member| Some(member) != env.me).collect();
-        Self { parts, audience, told: 0, repeat_until: env.schedule().start(slot).max(env.now) }
+        let members = env.cluster.epoch(slot).members();
+        let others = members.iter().zip(&plan.map.members).filter(|it| Some(it.0.index) != env.me);
+        let are_few = members.len() <= FEW_MEMBERS;
+        let is_for_all = are_few || (comes_whole && plan.loss >= LOSS_WORTH_A_SECOND_COPY);
+        let again = others.clone().filter(|(_, assigned)| is_for_all || assigned.may_be_head());
+        Self {
+            parts,
+            rounds: [others.map(|it| it.0.index).collect(), again.map(|it| it.0.index).collect()],
+            copies: if are_few { ROUNDS } else { [1, 1] },
+            repeat_until: env.schedule().start(slot).max(env.now),
+        }
     }
 
     /// How long before `slot` its first wave's map is made. The later that is, the fresher the map.
@@ -56,15 +77,15 @@ impl Announcement {
     /// Sends as much as the link allows. Returns when to go on, unless it has all been sent.
     pub(in crate::leader) fn send(&mut self, env: &Env, out: &mut Outputs) -> Option<Time> {
         let rounds = if env.now <= self.repeat_until { ROUNDS.len() } else { 1 };
-        while self.told < rounds * self.audience.len() {
-            if let Some(go_on) = out.link_busy_until(env, Priority::OwnBlock) {
-                return Some(go_on);
+        for (round, copies) in self.rounds.iter_mut().zip(self.copies).take(rounds) {
+            while let Some(&member) = round.front() {
+                if let Some(go_on) = out.link_busy_until(env, Priority::OwnBlock) {
+                    return Some(go_on);
+                }
+                let parts = self.parts.iter().flat_map(|part| std::iter::repeat_n(part, copies));
+                parts.for_each(|part| out.send(env, member, part.clone()));
+                round.pop_front();
             }
-            let validator = self.audience[self.told % self.audience.len()];
-            let copies = ROUNDS[self.told / self.audience.len()];
-            let parts = self.parts.iter().flat_map(|part| std::iter::repeat_n(part, copies));
-            parts.for_each(|part| out.send(env, validator, part.clone()));
-            self.told += 1;
         }
         None
     }

@@ -1,11 +1,12 @@
-//! What it costs a leader of many members to know who is up, and each of them to know where it is.
+//! What a leader of many members does besides sending its block, and how little its own machine's load changes that.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use kestrel_protocol::Message;
+use kestrel_protocol::{Message, RelayMapId};
+use kestrel_shred::Slot;
 
 use crate::net::{Net, Sent, bytes, file};
-use crate::traffic::{assignment, first_wave_map, message};
+use crate::traffic::{announced_map, assignment, first_wave_map, message};
 
 const NODES: usize = 90;
 
@@ -102,4 +103,54 @@ fn members_whose_machines_are_busy_for_over_a_minute_stay_in_their_cities_zones(
     let map = first_wave_map(&mut net, 200);
     let zone = |node| assignment(&net, &map, node).zone();
     assert!((4..NODES).all(|node| zone(node) == zone(3 + city(node))));
+}
+
+// Bug 3052.
+#[test]
+fn a_leader_whose_own_link_queues_keeps_its_zones() {
+    let mut net = three_cities([1; NODES]);
+    net.nodes[0].uplink_mbit = Some(30);
+    for slot in 2..12 {
+        let map = first_wave_map(&mut net, slot);
+        let zones = (1..NODES).map(|node| assignment(&net, &map, node).zone());
+        assert_eq!(BTreeSet::from_iter(zones).len(), 3, "in slot {slot}");
+        net.publish(slot, None, &bytes(250_000, slot));
+    }
+}
+
+#[test]
+fn members_at_the_leaders_ip_address_get_no_duty_unless_they_are_many() {
+    for (machines, without_duty) in [(30, vec![30, 60]), (3, vec![])] {
+        let mut file = file([1; NODES]);
+        for (node, validator) in file.validators.iter_mut().enumerate() {
+            validator.address.set_ip([10, 0, 0, 1 + (node % machines) as u8].into());
+        }
+        file.protocol.fanout = 10;
+        let mut net = Net::new(file);
+        let map = first_wave_map(&mut net, 2);
+        let idle = (1..NODES).filter(|&node| !assignment(&net, &map, node).may_relay());
+        assert_eq!(Vec::from_iter(idle), without_duty);
+    }
+}
+
+#[test]
+fn a_leader_of_many_repeats_its_map_only_to_the_heads_unless_blocks_come_whole_and_are_lossy() {
+    for (loss, chunk_len, copies) in [(0.0, 200_000, 1), (0.15, 10_000, 1), (0.15, 200_000, 2)] {
+        let mut net = three_cities([1; NODES]);
+        net.loss = loss;
+        net.stream(2, &bytes(200_000, 1), chunk_len);
+        net.record();
+        net.run_to_slot(4);
+        let sent = net.recorded();
+        let map = announced_map(&net, &sent, 4, RelayMapId::FIRST_WAVE);
+        let is_map = |it: &&Sent| {
+            let is_it = |it| matches!(it, Message::RelayMap(part) if part.slot == Slot(4));
+            it.from == 0 && message(&it.body).is_some_and(is_it)
+        };
+        let told = Vec::from_iter(sent.iter().filter(is_map).map(|it| it.to));
+        for node in 1..NODES {
+            let wanted = if assignment(&net, &map, node).may_be_head() { 2 } else { copies };
+            assert_eq!(told.iter().filter(|&&it| it == node).count(), wanted, "{loss} {chunk_len}");
+        }
+    }
 }
