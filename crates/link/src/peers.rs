@@ -102,6 +102,8 @@ struct Watched {
     unanswered: Option<(Time, u32)>,
     /// How much later than usual the second of those was sent, or is to be.
     repeat_delay: Duration,
+    /// Whether that exchange is left out of the loss.
+    is_in_a_burst: bool,
     /// The latest last.
     round_trips: ArrayVec<Duration, ROUND_TRIP_SAMPLES>,
     /// The least round trip of a longer time than those cover, and when it expires. Queues that last, such as
@@ -360,7 +362,7 @@ impl Peers {
         let Some(watched) = self.watched.get(&peer) else { return Time(0) };
         let wait = match watched.unanswered {
             None => return self.probe_due(peer, gap),
-            Some((_, 2)) => PROBE_RETRY,
+            Some((_, 2 | 3)) => PROBE_RETRY,
             Some((_, probes)) => pause * (probes.min(1000).pow(2) / 4).max(1),
         };
         watched.probed_at + wait.min(gap).max(PROBE_RETRY)
@@ -374,10 +376,17 @@ impl Peers {
         }
     }
 
+    /// Leaves the exchange that has just been begun with `peer` out of the loss. Of many that begin together the lost ones end
+    /// last, and would then be all that the average remembers.
+    pub fn note_burst(&mut self, peer: ValidatorIndex) {
+        self.watched.entry(peer).and_modify(|it| it.is_in_a_burst = true);
+    }
+
     /// Notes a regular probe, which may ask for a report on the epoch that begins at `report_for`.
     pub fn note_probe(&mut self, peer: ValidatorIndex, nonce: Nonce, report_for: Option<Slot>) {
         let watched = self.watched.entry(peer).or_default();
         let (since, probes) = watched.unanswered.unwrap_or((nonce.time(), 0));
+        watched.is_in_a_burst &= probes > 0;
         watched.repeat_delay = watched.repeat_delay.min(nonce.time() - (since + PROBE_RETRY));
         (watched.probed_at, watched.unanswered) =
             (nonce.time(), Some((since, probes.saturating_add(1))));
@@ -433,6 +442,7 @@ impl Peers {
             watched.unanswered.take_if(|&mut (first, _)| first <= nonce.time())
             && has_stake
             && is_prompt
+            && !watched.is_in_a_burst
         {
             let pause = now - std::mem::replace(&mut self.loss_sampled_at, now);
             let remembered = self.loss_samples * (-pause.div_duration_f64(LOSS_MEMORY.0)).exp();

@@ -154,3 +154,15 @@ fn a_leader_of_many_repeats_its_map_only_to_the_heads_unless_blocks_come_whole_a
         }
     }
 }
+
+#[test]
+fn the_calls_that_end_just_before_a_map_do_not_raise_the_loss_that_it_is_made_for() {
+    let mut net = Net::of(400);
+    (net.loss, net.distance) = (0.15, distance);
+    let losses = [2, 4, 6].map(|slot| {
+        net.run_to_slot(slot);
+        net.run(340);
+        net.with(0, |node, _| node.link().out.peers.loss().unwrap())
+    });
+    assert!((0.13..0.17).contains(&(losses.iter().sum::<f64>() / 3.0)), "{losses:?}");
+}
