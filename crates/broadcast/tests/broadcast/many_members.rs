@@ -135,7 +135,7 @@ fn members_at_the_leaders_ip_address_get_no_duty_unless_they_are_many() {
 
 #[test]
 fn a_leader_of_many_repeats_its_map_only_to_the_heads_unless_blocks_come_whole_and_are_lossy() {
-    for (loss, chunk_len, copies) in [(0.0, 200_000, 1), (0.15, 10_000, 1), (0.15, 200_000, 2)] {
+    for (loss, chunk_len, copies) in [(0.0, 200_000, 1), (0.15, 2900, 1), (0.15, 200_000, 2)] {
         let mut net = three_cities([1; NODES]);
         net.loss = loss;
         net.stream(2, &bytes(200_000, 1), chunk_len);
