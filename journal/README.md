@@ -77,6 +77,7 @@ A *tester* or a *second reader* in these pages is a language model that did not 
 | [failover](failover.md) | How does a spare take over safely with no record or fence? |
 | [messages](messages.md) | How do reliable messages share the port and the link without delaying votes? |
 | [stalls-of-messages](stalls-of-messages.md) | How does one stalled topic or long message hold up nothing else? |
+| [the-base-of-a-route](the-base-of-a-route.md) | How do messages tell a longer route from a queue, and share a bottleneck? |
 | [the-example-chain](the-example-chain.md) | Why did the example chain stall for good on a busy machine? |
 | [one-chain-of-roots](one-chain-of-roots.md) | Which of many named roots is fetched? |
 | [layers](layers.md) | How was the protocol divided into four crates, and what became of each coupling? |

@@ -45,7 +45,7 @@ A cell lists every run. Votes and blocks of 10 kB shared the bottleneck, whose q
 | quinn's BBR | 2.7, 2.3, 2.9 | 10.8, 10.8, 10.8 | 125, 125, 104 | 130, 129, 127 | 536, 668, 534 |
 | **by delay** | 2.9, 2.7, 2.5 | 10.3, 10.4, 10.2 | 29.5, 29.4, 29.6 | 36, 34, 40 | 35, 34, 37 |
 
-BBR bears the loss, but it fills any queue. That is 100 ms for every vote and shred to or from the node. So `congestion.rs` is ours, on quinn's trait, and retransmission is still quinn's.
+BBR bears the loss, but it fills any queue. That is 100 ms for every vote and shred to or from the node. So `congestion/` is ours, on quinn's trait, and retransmission is still quinn's.
 It aims for 2.5 ms of queue, as LEDBAT and FAST TCP aim for theirs, and gives up 4% of the bottleneck.
 
 | version | what went wrong |
@@ -58,7 +58,7 @@ It aims for 2.5 ms of queue, as LEDBAT and FAST TCP aim for theirs, and gives up
 - **A bottleneck without a queue** shows only as loss. Backing off above a fixed 22% used 58% of it and lost 28%, in virtual time. Backing off at 7 points above the usual loss, from the window
   that caused it, and then growing slowly uses 86% and loses 11%. Votes share that loss, so declare the true link. At 25% loss, messages got 0.4 MB/s.
 - **A queue can be taken for a part of the route,** if it stood when the route got shorter or the connection began. It lasts until the connection pauses. Halving the window for a step every 3 s,
-  as BBR does, put a queue of 12 ms on a plain path each time that it refilled, and a gentler dip 6.6 ms. Both were dropped.
+  as BBR does, put a queue of 12 ms on a plain path each time that it refilled, and a gentler dip 6.6 ms. Both were dropped. [A later design](the-base-of-a-route.md) has dips that cause no queue.
 - A target of 2 ms left the votes' p50 where it was.
 - It should yield to any flow that fills queues, such as TCP on the same bottleneck. That was not measured.
 
