@@ -19,8 +19,8 @@ use crate::limits::{
 };
 use crate::link::Link;
 use crate::peers::{self, Peer};
+use crate::pool::Pool;
 use crate::process::Process;
-use crate::room::Pool;
 use crate::serve::serve;
 use crate::tls;
 use crate::wire::{ENDED, REFUSED, Stream};

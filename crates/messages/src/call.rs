@@ -30,6 +30,8 @@ pub struct Call {
     pub to: PublicKey,
     pub topic: Topic,
     pub bytes: Bytes,
+    /// Whether it is a part of a call to the leaders, which [gives way](crate::silence) if its peer is silent.
+    pub is_to_leader: bool,
 }
 
 /// Why one attempt failed.
@@ -40,6 +42,10 @@ enum Failure {
 }
 
 impl Call {
+    pub fn new(kind: Kind, to: PublicKey, topic: Topic, bytes: Bytes) -> Self {
+        Self { kind, to, topic, bytes, is_to_leader: false }
+    }
+
     /// Returns the answer, which for a message is empty.
     pub async fn make(&self, hub: &Arc<Hub>, caller: &Caller) -> Result<Bytes, Error> {
         let to = self.to;
@@ -92,6 +98,9 @@ impl Call {
             biased;
             () = caller.closed() => return Err(Failure::Final(Error::Stopped)),
             opened = open => opened.map_err(Failure::Unsent)?,
+            () = hub.dialled.until_crowded_out(route), if self.is_to_leader => {
+                return Err(Failure::Final(Error::Unreachable(self.to)));
+            }
         };
         let peer = Peer { name: self.to, proved: route.transport_key, class: route.class };
         // An exchange can be given up only at some points, at which a hostile peer need not let it arrive.

@@ -4,7 +4,7 @@
 //! Only the dialler opens streams. So two peers that call each other need not agree on a connection, and an idle one
 //! can be closed without cutting off a call.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -13,13 +13,14 @@ use kestrel_node::{PublicKey, Topic};
 use parking_lot::Mutex;
 use quinn::{ClientConfig, ConnectionError};
 use tokio::sync::watch;
-use tokio::time::sleep_until;
+use tokio::time::{sleep, sleep_until};
 
 use crate::hub::Hub;
-use crate::limits::{FIRST_CALLS, FURTHER_CALLS};
+use crate::limits::{FIRST_CALLS, FURTHER_CALLS, KEEP_ALIVE};
 use crate::link::Link;
 use crate::peers::{self, Claim, Route};
-use crate::room::Turns;
+use crate::pool::Turns;
+use crate::silence::Silence;
 use crate::tls;
 use crate::wire::ENDED;
 
@@ -41,11 +42,27 @@ pub type InUse = watch::Receiver<Outcome>;
 struct Entry {
     outcome: watch::Sender<Outcome>,
     used_at: Instant,
+    silence: Arc<Silence>,
 }
 
 /// There is at most one entry for each of the roster's routes.
 #[derive(Default)]
-pub struct Dialled(Mutex<HashMap<Route, Entry>>);
+pub struct Dialled {
+    open: Mutex<HashMap<Route, Entry>>,
+    /// The routes whose connections have timed out within the last [`KEEP_ALIVE`]. The next begins as silent.
+    timed_out: Mutex<HashSet<Route>>,
+}
+
+impl Dialled {
+    /// See [`Silence::until_crowded_out`].
+    pub async fn until_crowded_out(&self, route: Route) {
+        let silence = self.open.lock().get(&route).map(|it| it.silence.clone());
+        match silence {
+            Some(silence) => silence.until_crowded_out().await,
+            None => std::future::pending().await,
+        }
+    }
+}
 
 pub async fn connection(
     hub: &Arc<Hub>,
@@ -65,45 +82,55 @@ pub async fn connection(
 
 /// Also returns whether the connection had been made before this call.
 fn subscribe(hub: &Arc<Hub>, route: Route) -> (InUse, bool) {
-    let (mut dialled, used_at) = (hub.dialled.0.lock(), Instant::now());
+    let (mut dialled, used_at) = (hub.dialled.open.lock(), Instant::now());
     let entry = dialled.entry(route).or_insert_with(|| {
         let outcome = watch::Sender::new(None);
-        tokio::spawn(keep(hub.clone(), route, outcome.clone()));
-        Entry { outcome, used_at }
+        let silence = Arc::new(Silence::new(hub.dialled.timed_out.lock().contains(&route)));
+        tokio::spawn(keep(hub.clone(), route, outcome.clone(), silence.clone()));
+        Entry { outcome, used_at, silence }
     });
     entry.used_at = used_at;
     (entry.outcome.subscribe(), entry.outcome.borrow().is_some())
 }
 
-/// Runs for as long as the entry of `route` exists.
-async fn keep(hub: Arc<Hub>, route: Route, outcome: watch::Sender<Outcome>) {
+/// Makes the connection of `route`, and removes its entry once that has ended.
+async fn keep(hub: Arc<Hub>, route: Route, outcome: watch::Sender<Outcome>, silence: Arc<Silence>) {
     let is_outdated =
         |it: &_| hub.successors.routes(it, route.claim.to).all(|it| it != route).then_some(());
     let outdated = peers::until(hub.rosters.clone(), is_outdated);
     let live = async {
-        let made = connect(&hub, route.address, route.claim, Some(route.transport_key)).await.map(
-            |link| Outgoing {
-                link,
-                turns: Turns::new(FIRST_CALLS, FURTHER_CALLS[route.class as usize]).into(),
-            },
-        );
+        let handshake = connect(&hub, route.address, route.claim, Some(route.transport_key));
+        let made = silence.watch_handshake(handshake).await.map(|link| Outgoing {
+            link,
+            turns: Turns::new(FIRST_CALLS, FURTHER_CALLS[route.class as usize]).into(),
+        });
         outcome.send_replace(Some(made.clone()));
-        let Ok(Outgoing { link, .. }) = made else { return };
+        let link = match made {
+            Ok(Outgoing { link, .. }) => link,
+            Err(why) => return Some(why),
+        };
         tokio::select! {
-            _ = link.connection.closed() => {}
-            () = idle(&hub, route) => {}
+            why = link.connection.closed() => Some(why),
+            () = idle(&hub, route) => None,
+            () = silence.watch(&link.connection) => None,
         }
     };
-    tokio::select! {
-        () = live => {}
-        _ = outdated => {}
-    }
-    hub.dialled.0.lock().remove(&route);
+    let failure = tokio::select! {
+        failure = live => failure,
+        _ = outdated => None,
+    };
+    hub.dialled.open.lock().remove(&route);
     // Closing a connection that has ended would replace the reason, which its calls have yet to read.
     if let Some(Ok(Outgoing { link, .. })) = &*outcome.borrow()
         && link.connection.close_reason().is_none()
     {
         link.connection.close(ENDED, b"");
+    }
+    if failure == Some(ConnectionError::TimedOut) {
+        drop(outcome);
+        hub.dialled.timed_out.lock().insert(route);
+        sleep(KEEP_ALIVE).await;
+        hub.dialled.timed_out.lock().remove(&route);
     }
 }
 
@@ -127,8 +154,8 @@ pub async fn connect(
 
 async fn idle(hub: &Hub, route: Route) {
     let idle_at = || {
-        let dialled = hub.dialled.0.lock();
-        let Entry { outcome, used_at } = &dialled[&route];
+        let dialled = hub.dialled.open.lock();
+        let Entry { outcome, used_at, .. } = &dialled[&route];
         (if outcome.receiver_count() > 0 { Instant::now() } else { *used_at }) + IDLE
     };
     while let Some(due) = Some(idle_at()).filter(|&it| it > Instant::now()) {

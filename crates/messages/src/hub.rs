@@ -20,7 +20,7 @@ use crate::accept::{Accepted, accept};
 use crate::dial::Dialled;
 use crate::inbox::Inboxes;
 use crate::limits::{
-    CONNECTION_WINDOW, DATAGRAM_BYTES, KEEP_ALIVE, QUEUED_DATAGRAMS, SILENCE, STREAM_WINDOW,
+    CONNECTION_WINDOW, DATAGRAM_BYTES, KEEP_ALIVE, QUEUED_OPENINGS, SILENCE, STREAM_WINDOW,
 };
 use crate::order::UnderWay;
 use crate::process::Process;
@@ -35,6 +35,11 @@ use crate::wire::ENDED;
 
 /// The guess before a round trip is measured. A handshake then gets seven tries before its peer is taken for dead.
 const FIRST_ROUND_TRIP: Duration = Duration::from_millis(50);
+
+/// A packet is lost if a later one has come, and it is this many round trips old or so many packets behind. Quinn never adapts
+/// these, so they allow for paths that reorder. Its receiver drops a packet that is further behind.
+const LOSS_ROUND_TRIPS: f32 = 1.25;
+const OVERTAKING_PACKETS: u32 = 128;
 
 /// How long a stopping node gets to tell its peers.
 const FAREWELL: Duration = Duration::from_millis(10);
@@ -106,7 +111,7 @@ impl Hub {
         dialling.max_concurrent_bidi_streams(0_u32.into());
         accepting.max_concurrent_bidi_streams(FIRST_STREAMS.into());
         let mut server = ServerConfig::with_crypto(tls::server(rosters.clone()));
-        server.transport_config(accepting.into()).max_incoming(QUEUED_DATAGRAMS[2]);
+        server.transport_config(accepting.into()).max_incoming(QUEUED_OPENINGS[2]);
         server.incoming_buffer_size(4 * u64::from(DATAGRAM_BYTES));
 
         let socket = Arc::new(Socket::new(port, ids(), resetter));
@@ -171,6 +176,8 @@ fn transport(controllers: &Controllers) -> TransportConfig {
         .keep_alive_interval(Some(KEEP_ALIVE))
         .initial_rtt(FIRST_ROUND_TRIP)
         .max_idle_timeout(Some(VarInt::from_u32(SILENCE.as_millis() as u32).into()))
+        .packet_threshold(OVERTAKING_PACKETS)
+        .time_threshold(LOSS_ROUND_TRIPS)
         .initial_mtu(DATAGRAM_BYTES)
         .min_mtu(DATAGRAM_BYTES)
         .mtu_discovery_config(None)

@@ -13,7 +13,8 @@ use tokio::sync::oneshot;
 
 use crate::error::{Error, check_length};
 use crate::limits::{GUESTS_PART, MAX_TOPICS, QUESTIONS};
-use crate::room::{Held, Pool, Room};
+use crate::pool::{Held, Pool};
+use crate::room::Room;
 
 /// What a peer has sent or asked.
 #[derive(Debug)]

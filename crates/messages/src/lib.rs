@@ -33,9 +33,9 @@
 //! | `peers`, `successors`, `tls` | where a key is, and whose a connection is |
 //! | `process`, `resets` | what a peer's restart does to its calls |
 //! | `header`, `addresses`, `targets` | whose a datagram seems to be |
-//! | `socket`, `budget`, `congestion` | which datagrams are read first, and when one may leave |
-//! | `dial`, `accept` | when connections begin and end |
-//! | `wire`, `link`, `room` | how one message crosses a stream, once there is memory and credit for it |
+//! | `socket`, `lines`, `budget`, `congestion` | which datagrams are read first, and when one may leave |
+//! | `dial`, `accept`, `silence` | when connections begin, fall silent and end |
+//! | `wire`, `link`, `pool`, `room` | how one message crosses a stream, once there is memory and credit for it |
 //! | `call`, `order`, `serve`, `inbox` | the two ends of a call, its order, and the queue of a topic |
 //! | `votes` | which votes go on to followers |
 
@@ -50,14 +50,17 @@ mod header;
 mod hub;
 mod inbox;
 mod limits;
+mod lines;
 mod link;
 mod messenger;
 mod order;
 mod peers;
+mod pool;
 mod process;
 mod resets;
 mod room;
 mod serve;
+mod silence;
 mod socket;
 mod stats;
 mod successors;
@@ -75,5 +78,5 @@ pub use votes::{PassedVote, PassedVotes};
 #[doc(hidden)]
 pub use {
     limits::{Bound, SHORT_BYTES},
-    room::{Held, Turns},
+    pool::{Held, Turns},
 };

@@ -45,6 +45,15 @@ pub const ROSTER_LAG: Duration = Duration::from_millis(500);
 pub const SHORT_PATIENCE: Duration = Duration::from_secs(60);
 pub const LONG_PATIENCE: Duration = Duration::from_secs(600);
 
+/// A sender is *slow* once one of its bodies has kept its room waiting this long, and for [`LONG_PATIENCE`] after that.
+pub const PROMPT: Duration = Duration::from_secs(15);
+
+/// Slow senders' unfinished bodies leave one part in this many of the room to the others.
+pub const PROMPT_PART: usize = 4;
+
+/// The calls to the leaders that may wait for one that is silent.
+pub const CALLS_TO_A_SILENT_LEADER: usize = 64;
+
 /// While validators want all of something, followers get one part in this many.
 pub const GUESTS_PART: u32 = 8;
 
@@ -71,8 +80,9 @@ const fn bound(each: usize, all: usize) -> Bound {
     Bound { each, all }
 }
 
-/// By [`Class`]: the datagrams that wait to be read.
-pub const QUEUED_DATAGRAMS: [usize; 3] = [8192, 2048, 256];
+/// By [`Class`]: the connections' datagrams that wait to be read, and the others, which begin or reset one.
+pub const QUEUED_DATAGRAMS: [usize; 3] = [12_288, 3072, 256];
+pub const QUEUED_OPENINGS: [usize; 3] = [1024, 256, 256];
 
 /// By [`Class`]: the handshakes under way from one proven address, and from all.
 pub const HANDSHAKES: [Bound; 3] = [bound(2, 256), bound(2, 64), bound(4, 32)];

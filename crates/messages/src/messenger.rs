@@ -53,7 +53,7 @@ impl Messenger {
         topic: Topic,
         bytes: impl Into<Bytes>,
     ) -> Result<(), Error> {
-        self.call(Call { kind: Kind::Message, to, topic, bytes: bytes.into() }).await.map(drop)
+        self.call(Call::new(Kind::Message, to, topic, bytes.into())).await.map(drop)
     }
 
     /// Like [`Self::send`], and waits for the listener's [answer](crate::Question::answer). A live peer may take any time
@@ -64,7 +64,7 @@ impl Messenger {
         topic: Topic,
         bytes: impl Into<Bytes>,
     ) -> Result<Bytes, Error> {
-        self.call(Call { kind: Kind::Question, to, topic, bytes: bytes.into() }).await
+        self.call(Call::new(Kind::Question, to, topic, bytes.into())).await
     }
 
     /// Receives the messages and questions of `topic` from now on. Up to 64 topics may have a listener.
@@ -87,6 +87,8 @@ impl Messenger {
 
     /// Sends to all the [leaders of the coming `slots`](Transport::coming_leaders) at once, and returns how that has ended for each. A dead
     /// leader delays the return, but not the others' messages. A follower reaches only those that are its upstreams.
+    ///
+    /// Once a leader has been silent for 2 s, only 64 of these calls wait to begin there. For the others it is [unreachable](Error::Unreachable).
     pub async fn send_to_leaders(
         &self,
         slots: usize,
@@ -96,10 +98,11 @@ impl Messenger {
         let bytes = &bytes.into();
         check_length(bytes)?;
         let leaders = self.coming_leaders(slots).await?.into_iter();
-        Ok(join_all(
-            leaders.map(|to| async move { (to, self.send(to, topic, bytes.clone()).await) }),
-        )
-        .await)
+        let send = |to| async move {
+            let call = Call::new(Kind::Message, to, topic, bytes.clone());
+            (to, self.call(Call { is_to_leader: true, ..call }).await.map(drop))
+        };
+        Ok(join_all(leaders.map(send)).await)
     }
 
     /// Reads, at a follower, the votes of `topic` that went to all validators. At a validator it reads those that it receives or sends.

@@ -1,133 +1,189 @@
-//! Bounded amounts that peers share, and for which they wait in turn.
+//! Memory for messages. A long one never holds up a short one, nor a guest's a member's.
+//!
+//! A body holds all its room while it arrives. Slow senders may fill only most of the room that way, and wait for one another
+//! beyond that. A body that turns out slow when they have filled their part is dropped, if another waits for its room.
 
 use std::collections::HashMap;
-use std::hash::Hash;
-use std::sync::{Arc, Weak};
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
 
 use kestrel_node::PublicKey;
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::{Instant, timeout};
 
-use crate::limits::{Bound, LEAST_CHARGED_BYTES, LONG_ROOM, SHORT_BYTES, SHORT_ROOM};
+use crate::limits::{
+    Bound, LEAST_CHARGED_BYTES, LONG_PATIENCE, LONG_ROOM, PROMPT, PROMPT_PART, SHORT_BYTES,
+    SHORT_ROOM,
+};
 use crate::peers::Peer;
+use crate::pool::{Held, NEVER_CLOSED, Pool};
+use crate::wire::Broken;
 
-const NEVER_CLOSED: &str = "no semaphore is closed";
+/// How often a slow body that is outside its part looks whether it must go.
+const LOOK_PERIOD: Duration = Duration::from_secs(1);
 
-/// The same amount for each key. Only the keys that hold or await some take memory.
-pub struct Shares<K> {
-    each: usize,
-    by_key: Mutex<HashMap<K, Weak<Semaphore>>>,
+/// The room of one size and class.
+struct Section {
+    pool: Pool<PublicKey>,
+    for_slow: Semaphore,
+    /// Until when each slow sender counts as that.
+    slow: Mutex<HashMap<PublicKey, Instant>>,
+    /// Each body that waits for the pool has a clone.
+    waiting: Arc<()>,
 }
 
-impl<K: Eq + Hash> Shares<K> {
-    pub fn new(each: usize) -> Self {
-        Self { each, by_key: Mutex::default() }
+impl Section {
+    fn new(bound: Bound) -> Self {
+        let for_slow = Semaphore::new(bound.all - bound.all / PROMPT_PART);
+        Self { pool: Pool::new(bound), for_slow, slow: Mutex::default(), waiting: Arc::default() }
     }
 
-    fn of(&self, key: K) -> Arc<Semaphore> {
-        let mut by_key = self.by_key.lock();
-        by_key.get(&key).and_then(Weak::upgrade).unwrap_or_else(|| {
-            if by_key.len() == by_key.capacity() {
-                by_key.retain(|_, share| share.strong_count() > 0);
-            }
-            let share = Arc::new(Semaphore::new(self.each));
-            by_key.insert(key, Arc::downgrade(&share));
-            share
-        })
-    }
-
-    pub async fn take(&self, key: K, amount: usize) -> OwnedSemaphorePermit {
-        self.of(key).acquire_many_owned(amount as u32).await.expect(NEVER_CLOSED)
-    }
-
-    pub fn try_take_one(&self, key: K) -> Option<OwnedSemaphorePermit> {
-        self.of(key).try_acquire_owned().ok()
-    }
-}
-
-/// A part of a pool, which goes back when this is dropped.
-pub struct Held {
-    _parts: [OwnedSemaphorePermit; 2],
-}
-
-/// An amount of which each key may hold only a share.
-pub struct Pool<K> {
-    shares: Shares<K>,
-    all: Arc<Semaphore>,
-}
-
-impl<K: Eq + Hash> Pool<K> {
-    /// A pool of which nothing is held.
-    pub fn new(Bound { each, all }: Bound) -> Self {
-        Self { shares: Shares::new(each), all: Semaphore::new(all).into() }
-    }
-
-    /// The share comes first, so that one key cannot fill the line for the whole.
-    pub async fn take(&self, key: K, amount: usize) -> Held {
-        let share = self.shares.take(key, amount).await;
-        let all = self.all.clone().acquire_many_owned(amount as u32).await.expect(NEVER_CLOSED);
-        Held { _parts: [share, all] }
-    }
-
-    /// Takes one, unless that would have to wait.
-    pub fn try_take_one(&self, key: K) -> Option<Held> {
-        Some(Held {
-            _parts: [self.shares.try_take_one(key)?, self.all.clone().try_acquire_owned().ok()?],
-        })
-    }
-}
-
-/// The turns of calls that may stall. A key's first ones come from a pool of their own, so that keys which have stalled
-/// with many calls leave some for every other.
-pub struct Turns<K> {
-    first: Pool<K>,
-    further: Pool<K>,
-}
-
-impl<K: Eq + Hash + Clone> Turns<K> {
-    /// Turns of which none is taken.
-    pub fn new(first: Bound, further: Bound) -> Self {
-        Self { first: Pool::new(first), further: Pool::new(further) }
-    }
-
-    /// Waits for a turn. As one of the further ones, it counts as `weight`.
-    pub async fn take(&self, key: K, weight: usize) -> Held {
-        tokio::select! {
-            biased;
-            held = self.first.take(key.clone(), 1) => held,
-            held = self.further.take(key, weight) => held,
+    fn note_slow(&self, sender: PublicKey) {
+        let (mut slow, now) = (self.slow.lock(), Instant::now());
+        if slow.len() == slow.capacity() {
+            slow.retain(|_, until| *until > now);
         }
+        slow.insert(sender, now + LONG_PATIENCE);
     }
 }
 
-/// Memory for messages. A long one never holds up a short one, nor a guest's a member's.
 pub struct Room {
-    short: [Pool<PublicKey>; 2],
-    long: [Pool<PublicKey>; 2],
+    short: [Section; 2],
+    long: [Section; 2],
 }
 
 impl Default for Room {
     fn default() -> Self {
-        Self { short: SHORT_ROOM.map(Pool::new), long: LONG_ROOM.map(Pool::new) }
+        Self { short: SHORT_ROOM.map(Section::new), long: LONG_ROOM.map(Section::new) }
     }
 }
 
 impl Room {
-    pub async fn take(&self, peer: Peer, len: usize) -> Held {
-        let pools = if len <= SHORT_BYTES { &self.short } else { &self.long };
-        pools[peer.class as usize].take(peer.name, len.max(LEAST_CHARGED_BYTES)).await
+    pub async fn take(&self, peer: Peer, len: usize) -> Arrival<'_> {
+        let sections = if len <= SHORT_BYTES { &self.short } else { &self.long };
+        let (section, len) = (&sections[peer.class as usize], len.max(LEAST_CHARGED_BYTES));
+        let share = section.pool.take_share(peer.name, len).await;
+        let is_slow = section.slow.lock().get(&peer.name).is_some_and(|&it| it > Instant::now());
+        let among_slow = match is_slow {
+            true => Some(section.for_slow.acquire_many(len as u32).await.expect(NEVER_CLOSED)),
+            false => None,
+        };
+        let _waiting = section.waiting.clone();
+        let held = section.pool.take_beside(share, len).await;
+        Arrival { section, sender: peer.name, len, held, among_slow, waited: Duration::ZERO }
+    }
+}
+
+/// The room of a body that is not whole yet.
+pub struct Arrival<'a> {
+    section: &'a Section,
+    sender: PublicKey,
+    len: usize,
+    held: Held,
+    among_slow: Option<SemaphorePermit<'a>>,
+    /// For how long the sender has kept it waiting.
+    waited: Duration,
+}
+
+impl Arrival<'_> {
+    /// Waits for a `step` of the sender's, unless the body must give up its room.
+    pub async fn await_sender<T>(&mut self, step: impl Future<Output = T>) -> Result<T, Broken> {
+        let mut step = pin!(step);
+        loop {
+            let (began, left) = (Instant::now(), PROMPT.saturating_sub(self.waited));
+            let done = timeout(left.max(LOOK_PERIOD), &mut step).await;
+            self.waited += began.elapsed();
+            if self.waited >= PROMPT {
+                self.join_the_slow()?;
+            }
+            if let Ok(done) = done {
+                return Ok(done);
+            }
+        }
+    }
+
+    fn join_the_slow(&mut self) -> Result<(), Broken> {
+        let Section { for_slow, waiting, .. } = self.section;
+        self.section.note_slow(self.sender);
+        if self.among_slow.is_none() {
+            self.among_slow = for_slow.try_acquire_many(self.len as u32).ok();
+        }
+        let may_stay = self.among_slow.is_some() || Arc::strong_count(waiting) == 1;
+        may_stay.then_some(()).ok_or(Broken)
+    }
+
+    /// The body is whole, and holds its room until it is read.
+    pub fn end(self) -> Held {
+        self.held
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use std::future::pending;
 
-    #[test]
-    fn keys_that_hold_nothing_are_forgotten() {
-        let shares = Shares::new(1);
-        let _held = shares.try_take_one(0).unwrap();
-        (1..100_000).for_each(|key| drop(shares.try_take_one(key).unwrap()));
-        assert!(shares.by_key.lock().len() < 16 && shares.try_take_one(0).is_none());
+    use futures_util::future::join_all;
+    use tokio::time::sleep;
+
+    use super::*;
+    use crate::limits::{Class, MAX_MESSAGE_BYTES};
+
+    fn peer(number: u8) -> Peer {
+        let key = PublicKey([number; 32]);
+        Peer { name: key, proved: key, class: Class::Member }
+    }
+
+    /// The longest wait for room of a prompt sender, in half an hour in which these validators never finish a body.
+    async fn longest_wait(stalling: u8, len: usize) -> Duration {
+        let room = &Room::default();
+        let stall = |number| async move {
+            loop {
+                let mut arrival = room.take(peer(number), len).await;
+                let _ = timeout(LONG_PATIENCE, arrival.await_sender(pending::<()>())).await;
+            }
+        };
+        let prompt = async {
+            let mut longest = Duration::ZERO;
+            for _ in 0..180 {
+                sleep(Duration::from_secs(10)).await;
+                let began = Instant::now();
+                room.take(peer(0), len).await;
+                longest = longest.max(began.elapsed());
+            }
+            longest
+        };
+        let stalls = join_all((1..=stalling).flat_map(|it| [it; 8]).map(stall));
+        tokio::select! { longest = prompt => longest, _ = stalls => unreachable!() }
+    }
+
+    // Bug 3041.
+    #[tokio::test(start_paused = true)]
+    async fn validators_that_never_finish_a_body_keep_out_a_prompt_one_only_briefly() {
+        assert!(longest_wait(8, MAX_MESSAGE_BYTES).await <= 2 * PROMPT);
+        assert!(longest_wait(128, SHORT_BYTES).await <= 2 * PROMPT);
+    }
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic = "bug 3041"]
+    async fn a_hundred_such_validators_keep_it_out_no_longer() {
+        assert!(longest_wait(100, MAX_MESSAGE_BYTES).await <= 2 * PROMPT, "bug 3041");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn slow_senders_beyond_their_part_lose_one_body_at_most_and_all_finish() {
+        let room = &Room::default();
+        let send = |number| async move {
+            for attempt in 0.. {
+                let mut arrival = room.take(peer(number), MAX_MESSAGE_BYTES).await;
+                if arrival.await_sender(sleep(Duration::from_secs(100))).await.is_ok() {
+                    return attempt;
+                }
+            }
+            unreachable!()
+        };
+        assert!(join_all((0..16).map(send)).await.iter().all(|&it| it == 0), "nobody waits");
+        assert!(join_all((16..100).map(send)).await.iter().all(|&it| it <= 1));
     }
 }

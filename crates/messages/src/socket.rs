@@ -1,9 +1,9 @@
 //! The node's port, as quinn's socket.
 //!
-//! The node's threads only put datagrams into one of three bounded lines, by who is known to be at their source. A line is
-//! read only while those before it are empty. Datagrams leave from the messenger's thread, when the [`Budget`] lets them.
+//! The node's threads only put datagrams into the [`Lines`]. Datagrams leave from the messenger's thread, when the [`Budget`] lets them.
 
 use std::collections::VecDeque;
+use std::fmt;
 use std::io::{self, ErrorKind, IoSliceMut};
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::pin::Pin;
@@ -11,20 +11,19 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
-use std::{array, fmt};
 
 use kestrel_node::quic::Port;
 use parking_lot::Mutex;
 use quinn::udp::{RecvMeta, Transmit};
 use quinn::{AsyncUdpSocket, ConnectionId, ConnectionIdGenerator, UdpPoller};
 use quinn_proto::HashedConnectionIdGenerator;
-use tokio::sync::mpsc;
 use tokio::time::{Sleep, sleep_until};
 
 use crate::addresses::{Addresses, mapped, plain};
 use crate::budget::{Budget, Reading};
 use crate::header;
-use crate::limits::{Class, DATAGRAM_BYTES, QUEUED_DATAGRAMS};
+use crate::limits::{Class, DATAGRAM_BYTES};
+use crate::lines::{Datagram, Lines};
 use crate::peers::OWN_ADDRESS;
 use crate::resets::Resetter;
 use crate::targets::Targets;
@@ -34,12 +33,6 @@ const IP_UDP_BYTES: usize = 48;
 
 /// How long to wait for room in a full socket.
 const FULL_SOCKET_PAUSE: Duration = Duration::from_millis(1);
-
-struct Datagram {
-    from: SocketAddr,
-    at: Option<IpAddr>,
-    bytes: Box<[u8]>,
-}
 
 /// The lines in which the readers of one class wait for the link, each in turn. Only the first of the `long` bodies stands
 /// among `all`, so a short one waits for one part of one long body at most.
@@ -57,9 +50,7 @@ pub struct Socket {
     pub targets: Targets,
     /// The [copies](Targets::trace) of the datagram that was read last.
     copies: Mutex<VecDeque<Datagram>>,
-    /// Both are by [`Class`].
-    lines: [mpsc::Sender<Datagram>; 3],
-    line_ends: Mutex<[mpsc::Receiver<Datagram>; 3]>,
+    lines: Lines,
     /// The datagrams that have found their line full.
     pub overflows: AtomicU64,
     sending: Mutex<Budget>,
@@ -84,15 +75,13 @@ fn reading(port: &Port, node_bytes: &AtomicU64) -> Reading {
 impl Socket {
     /// `ids` must be like the generator that the endpoint uses, and `resetter` must be its own.
     pub fn new(port: Arc<Port>, ids: HashedConnectionIdGenerator, resetter: Arc<Resetter>) -> Self {
-        let channels = QUEUED_DATAGRAMS.map(mpsc::channel);
         Self {
             ids,
             resetter,
             addresses: Addresses::default(),
             targets: Targets::default(),
             copies: Mutex::default(),
-            lines: array::from_fn(|class| channels[class].0.clone()),
-            line_ends: channels.map(|(_, end)| end).into(),
+            lines: Lines::new(),
             overflows: 0.into(),
             sending: Budget::new(reading(&port, &port.sent_bytes)).into(),
             receiving: Budget::new(reading(&port, &port.received_bytes)).into(),
@@ -105,30 +94,29 @@ impl Socket {
     /// Queues a datagram, unless it is plainly none of this endpoint's, or its line is full. It never waits.
     pub fn offer(&self, from: SocketAddr, at: Option<IpAddr>, bytes: &[u8]) -> bool {
         let (class, _) = self.addresses.look_up(from);
+        let has_id = header::short_id(bytes).is_some_and(|id| self.has_issued(id));
         let is_plausible = match bytes {
             _ if bytes.len() > DATAGRAM_BYTES.into() => false,
             [0xc0..=0xff, version @ ..] => version.starts_with(&[0, 0, 0, 1]),
             // A peer that has restarted says so in a datagram with a random id.
-            _ if class != Class::Stranger => true,
-            _ => header::short_id(bytes).is_some_and(|id| self.has_issued(id)),
+            _ => has_id || class != Class::Stranger,
         };
-        is_plausible && {
-            let place = self.lines[class as usize].try_reserve();
-            let queued =
-                place.map(|it| it.send(Datagram { from: plain(from), at, bytes: bytes.into() }));
-            queued.inspect_err(|_| _ = self.overflows.fetch_add(1, Relaxed)).is_ok()
+        let is_queued = is_plausible && self.lines.push((class, has_id), plain(from), at, bytes);
+        if is_plausible && !is_queued {
+            self.overflows.fetch_add(1, Relaxed);
         }
+        is_queued
     }
 
     fn has_issued(&self, id: header::Id) -> bool {
         self.ids.validate(&ConnectionId::new(&id)).is_ok()
     }
 
-    /// The next datagram for quinn: a copy of the last, or else one that is `queued`.
-    fn next(&self, queued: impl FnOnce() -> Option<Datagram>) -> Option<Datagram> {
+    /// The next datagram for quinn: a copy of the last, or else one from the lines.
+    fn next(&self, context: Option<&mut Context>) -> Option<Datagram> {
         let mut copies = self.copies.lock();
         let next = copies.pop_front().or_else(|| {
-            queued().inspect(|Datagram { from, at, bytes }| {
+            self.lines.pop(context).inspect(|Datagram { from, at, bytes }| {
                 let copy =
                     |from| copies.push_back(Datagram { from, at: *at, bytes: bytes.clone() });
                 self.targets.trace(&self.addresses, (*from, bytes), copy);
@@ -188,19 +176,10 @@ impl AsyncUdpSocket for Socket {
         buffers: &mut [IoSliceMut<'_>],
         metas: &mut [RecvMeta],
     ) -> Poll<io::Result<usize>> {
-        let (mut lines, mut count) = (self.line_ends.lock(), 0);
+        let mut count = 0;
         for (buffer, meta) in buffers.iter_mut().zip(&mut *metas) {
-            let queued = || {
-                lines.iter_mut().find_map(|line| match line.try_recv() {
-                    Ok(datagram) => Some(datagram),
-                    Err(_) if count > 0 => None,
-                    Err(_) => match line.poll_recv(context) {
-                        Poll::Ready(datagram) => datagram,
-                        Poll::Pending => None,
-                    },
-                })
-            };
-            let Some(Datagram { from, at, bytes }) = self.next(queued) else { break };
+            let next = self.next((count == 0).then_some(&mut *context));
+            let Some(Datagram { from, at, bytes }) = next else { break };
             let len = bytes.len();
             buffer[..len].copy_from_slice(&bytes);
             *meta = RecvMeta { addr: mapped(from), len, stride: len, ecn: None, dst_ip: at };

@@ -20,7 +20,7 @@ use crate::error::Error;
 use crate::hub::Hub;
 use crate::limits::{MAX_TOPICS, QUEUED_VOTES, SHORT_BYTES};
 use crate::peers;
-use crate::room::Shares;
+use crate::pool::Shares;
 use crate::wire::{Broken, Head, Kind, Stream};
 use crate::{dial, tls};
 

@@ -23,8 +23,9 @@ use tokio::time::{Instant, timeout};
 use crate::limits::{LONG_PATIENCE, MAX_MESSAGE_BYTES, SHORT_BYTES};
 use crate::link::Link;
 use crate::peers::Peer;
+use crate::pool::Held;
 use crate::resets::Trail;
-use crate::room::{Held, Room};
+use crate::room::{Arrival, Room};
 use crate::socket::Socket;
 
 /// The codes with which a connection is closed. After `REFUSED`, none of its streams has been read.
@@ -211,7 +212,8 @@ impl Stream {
         peer: Peer,
         len: usize,
     ) -> Result<(), Broken> {
-        self.read_chunks(socket, peer, if len > SHORT_BYTES { 0 } else { len }, |_| {}).await
+        let len = if len > SHORT_BYTES { 0 } else { len };
+        self.read_chunks(socket, (peer, None), len, |_| {}).await
     }
 
     /// Receives the body of `len` bytes whose head has been read, once `peer` has `room` for it.
@@ -223,34 +225,40 @@ impl Stream {
     ) -> Result<(Bytes, Held), Broken> {
         let is_long = len > SHORT_BYTES;
         let mut taking = pin!(tokio::task::unconstrained(room.take(peer, len)));
-        let held = match (&mut taking).now_or_never() {
-            Some(held) if is_long => self.signal(Signal::Go).await.map(|()| held)?,
-            Some(held) => held,
+        let mut arrival = match (&mut taking).now_or_never() {
+            Some(mut arrival) if is_long => {
+                arrival.await_sender(self.signal(Signal::Go)).await?.map(|()| arrival)?
+            }
+            Some(arrival) => arrival,
             None => {
                 self.skip_body(socket, peer, len).await?;
                 self.signal(Signal::Wait).await?;
-                let held = self.unless_given_up(taking).await?;
-                self.signal(Signal::Room).await?;
-                let next = self.link.clone().patiently(self.read_signal()).await??;
-                (next == Signal::Go).then_some(held).ok_or(Broken)?
+                let mut arrival = self.unless_given_up(taking).await?;
+                let offer = async {
+                    self.signal(Signal::Room).await?;
+                    self.link.clone().patiently(self.read_signal()).await?
+                };
+                let next = arrival.await_sender(offer).await??;
+                (next == Signal::Go).then_some(arrival).ok_or(Broken)?
             }
         };
         if is_long {
             self.link.give_credit(len);
         }
         let mut body = Vec::with_capacity(len);
-        let read = self.read_chunks(socket, peer, len, |it| body.extend_from_slice(it)).await;
+        let keep = |it: &[u8]| body.extend_from_slice(it);
+        let read = self.read_chunks(socket, (peer, Some(&mut arrival)), len, keep).await;
         if is_long && read.is_err() {
             // The credit that is left could fill memory for which nobody has taken room.
             self.link.connection.close(BROKE_RULES, b"a long body was not finished");
         }
-        read.map(|()| (body.into(), held))
+        read.map(|()| (body.into(), arrival.end()))
     }
 
     async fn read_chunks(
         &mut self,
         socket: &Socket,
-        peer: Peer,
+        (peer, mut arrival): (Peer, Option<&mut Arrival<'_>>),
         len: usize,
         mut take: impl FnMut(&[u8]),
     ) -> Result<(), Broken> {
@@ -269,9 +277,15 @@ impl Stream {
                 }
                 Ok::<(), Broken>(())
             };
-            match is_long {
-                true => timeout(patience, read).await??,
-                false => link.within(patience, read).await??,
+            let read = async {
+                match is_long {
+                    true => timeout(patience, read).await?,
+                    false => link.within(patience, read).await?,
+                }
+            };
+            match &mut arrival {
+                Some(arrival) => arrival.await_sender(read).await??,
+                None => read.await?,
             }
             // The time for which this node holds the body back is not the sender's.
             patience = patience.saturating_sub(began.elapsed());

@@ -3,13 +3,13 @@
 use std::net::SocketAddr;
 
 use kestrel_messages::{Error, PassedVote, PassedVotes};
-use kestrel_node::{FeedPolicy, SecretKey, Slot, Topic, Validator, generate_key};
+use kestrel_node::{FeedPolicy, SecretKey, Slot, Topic, Transport, Validator, generate_key};
 
 use crate::members::add_epoch;
 use crate::relay::{Path, Relay};
 use crate::rig::{Host, Rig, TOPIC, free_address, heard, random, run, until};
 
-const OPEN: FeedPolicy = FeedPolicy { keys: Vec::new(), anyone_up_to: 8 };
+pub const OPEN: FeedPolicy = FeedPolicy { keys: Vec::new(), anyone_up_to: 8 };
 
 pub fn start_upstream(rig: &Rig, index: usize) -> Host {
     let mut config = rig.with_ledger(&rig.keys[index]);
@@ -97,8 +97,8 @@ fn start_peer_and_spare(rig: &mut Rig, spare_key: &SecretKey) -> (Host, Host) {
     (peer, Host::start(config))
 }
 
-async fn take_over(spare: &Host) {
-    let node = spare.node.ledger().unwrap();
+pub async fn take_over(spare: &Transport) {
+    let node = spare.ledger().unwrap();
     node.set_last_root(None).await.unwrap();
     node.ready().await.unwrap();
     node.take_over(&node.bid().await.unwrap()).await.unwrap();
@@ -113,7 +113,7 @@ fn a_spare_gets_its_validators_messages_only_once_it_has_taken_over_and_keeps_it
         let follower = follow(&rig, free_address(), spare.node.address()).await;
         let mut listener = spare.listen(TOPIC)?;
         assert_eq!(peer.send(validator, TOPIC, "").await, Err(Error::WrongKey(validator)));
-        take_over(&spare).await;
+        take_over(&spare.node).await;
         until(async || peer.send(validator, TOPIC, "vote").await.is_ok()).await;
         assert_eq!(heard(&mut listener).await?, (peer.key(), true, "vote".into()));
         follower.send(spare_key.public(), TOPIC, "transaction").await?;
@@ -196,7 +196,7 @@ fn a_follower_calls_a_validator_at_the_spare_that_has_taken_over() {
         let mut listener = spare.listen(TOPIC)?;
         assert_eq!(follower.send(validator, TOPIC, "").await, Err(Error::UnknownPeer(validator)));
         assert_eq!(spare.stats().strangers_refused, 0);
-        take_over(&spare).await;
+        take_over(&spare.node).await;
         until(async || follower.send(validator, TOPIC, "transaction").await.is_ok()).await;
         assert_eq!(heard(&mut listener).await?, (follower.key(), false, "transaction".into()));
         Ok(())
@@ -210,7 +210,7 @@ fn looks_for_a_successor_cut_off_nothing_at_a_follower_that_calls_it_and_reads_v
     let validator = rig.keys[0].public();
     run(async {
         let follower = follow(&rig, free_address(), spare.node.address()).await;
-        take_over(&spare).await;
+        take_over(&spare.node).await;
         let mut votes = follower.votes_from_upstreams(TOPIC)?;
         await_votes(&peer, &mut votes).await;
         let mut listener = spare.listen(TOPIC)?;

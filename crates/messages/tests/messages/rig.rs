@@ -100,8 +100,17 @@ impl Rig {
 
     /// Starts the first two nodes with a relay between them.
     pub fn start_apart(&mut self, path: Path) -> (Relay, [Host; 2]) {
+        self.start_watched(path, |_| {})
+    }
+
+    /// The same, and shows `watch` every datagram.
+    pub fn start_watched(
+        &mut self,
+        path: Path,
+        watch: impl Fn(&[u8]) + Clone + Send + 'static,
+    ) -> (Relay, [Host; 2]) {
         let bound = [0, 1].map(|index| self.file.validators[index].address);
-        let relay = Relay::start(bound, path, |_| {});
+        let relay = Relay::start(bound, path, watch);
         (0..2).for_each(|index| self.file.validators[index].address = relay.addresses[index]);
         let hosts = [0, 1].map(|index| {
             let mut config = self.config(&self.keys[index]);
