@@ -30,8 +30,8 @@ const PEAK_LIFETIME: Duration = ms(5000);
 const READING_LIFETIME: Duration = ms(500);
 /// A longer route or a stall raises the delay in one step. A queue raises it by this much twice within this time.
 const RISES: (Duration, Duration) = (ms(12), ms(2000));
-/// A node that lags asks this many witnesses in a period, and goes by no fewer answers than that.
-const WITNESSES: usize = 3;
+/// A node that lags asks so many witnesses in this time. It asks them all at once, since its queues are still short.
+const WITNESSES: (usize, Duration) = (10, ms(1000));
 /// Queues are about if members with this share of the voice lag.
 const SOME: f64 = 0.05;
 
@@ -55,11 +55,12 @@ pub struct Lags {
     periods: VecDeque<(Time, Duration, Duration)>,
     /// Those of the latest [`PEAK_LIFETIME`], in order.
     questions: VecDeque<Question>,
+    ask_at: Time,
     /// For each member, the latest question of any kind that it has answered, and the peak that it then told.
     told: FxHashMap<ValidatorIndex, (Nonce, Duration)>,
     /// Nobody has told of a lag that counts beyond this time.
     calm_from: Time,
-    /// The witnesses' median lag, if most of them have lagged under half as long as this node.
+    /// The witnesses' median lag, if at least half of them have lagged under half as long as this node.
     verdict: Option<Duration>,
 }
 
@@ -87,7 +88,8 @@ impl Lags {
         self.verdict.is_some_and(|usual| far_exceeds(self.own(now), usual))
     }
 
-    fn note_period(&mut self, now: Time, delay: Duration) {
+    /// Returns whether the delay is a lag, or may be the beginning of one.
+    fn note_period(&mut self, now: Time, delay: Duration) -> bool {
         let was_queue = !self.own(now).is_zero();
         self.periods.retain(|it| now < it.0 + PEAK_LIFETIME);
         self.periods.push_front((now, delay, Duration::ZERO));
@@ -97,16 +99,19 @@ impl Lags {
         if delay > STANDING_QUEUE && (was_queue || rises.count() > 1) {
             self.periods[0].2 = delay;
         }
+        let is_new = self.periods.get(1).is_some_and(|it| it.1 <= STANDING_QUEUE);
+        delay > STANDING_QUEUE && (is_new || !self.periods[0].2.is_zero())
     }
 
-    /// Weighs the witnesses' answers, of which a cluster with few `others` may have fewer.
-    fn judge(&mut self, now: Time, others: usize) {
+    /// Weighs the witnesses' answers. The longer a node's queues are, the later those come. So it goes by the first, and
+    /// stands out even if a period has brought none.
+    fn judge(&mut self, now: Time) {
         while self.questions.pop_front_if(|it| now >= it.nonce.time() + PEAK_LIFETIME).is_some() {}
         let answers = || self.questions.iter().filter_map(|it| Some((it.own, it.answer?)));
-        let count = answers().count();
         let far_less = answers().filter(|&(own, theirs)| own > 2 * theirs).count();
-        let has_most = count >= WITNESSES.min(others) && 2 * far_less > count;
-        self.verdict = weighted_quantile(answers().map(|it| (it.1, 1)), 2).filter(|_| has_most);
+        let usual = weighted_quantile(answers().map(|it| (it.1, 1)), 2).unwrap_or_default();
+        self.verdict =
+            (!self.questions.is_empty() && 2 * far_less >= answers().count()).then_some(usual);
     }
 }
 
@@ -198,20 +203,20 @@ impl Outputs {
 
     fn note_delay(&mut self, env: &Env, delay: Duration) {
         let epoch = env.cluster.epoch_at(env.now);
-        let has_stake = env.me.and_then(|me| epoch.member(me)).is_some_and(|it| it.stake > 0);
-        self.lags.note_period(env.now, delay);
-        self.lags.judge(env.now, epoch.staked().len() - usize::from(has_stake));
-        if self.lags.own(env.now).is_zero() || !env.is_member() {
+        let is_suspect = self.lags.note_period(env.now, delay);
+        self.lags.judge(env.now);
+        self.count_many(Counter::LaggingPeriods, usize::from(!self.lags.own(env.now).is_zero()));
+        if !is_suspect || env.now < self.lags.ask_at || !env.is_member() {
             return;
         }
-        self.count(Counter::LaggingPeriods);
-        for _ in 0..WITNESSES {
+        self.lags.ask_at = env.now + WITNESSES.1;
+        for _ in 0..WITNESSES.0 {
             let nonce = self.nonce(env);
             let [high, low] =
                 [0, 1].map(|half| u128::from(self.peers.mac(("witness", nonce.0, half))));
             let witness = epoch.by_stake(high << 64 | low);
             if Some(witness) != env.me {
-                let own = self.lags.peak(env.now);
+                let own = self.lags.peak(env.now).max(delay);
                 self.lags.questions.push_back(Question { witness, nonce, own, answer: None });
                 self.send_unchallenged(env, witness, &Message::AskLag(nonce));
             }

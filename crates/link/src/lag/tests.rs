@@ -63,12 +63,28 @@ fn laggards(link: &mut Link, told: impl Fn(u32) -> u64) -> Vec<u32> {
 }
 
 #[test]
-fn a_node_without_a_queue_sends_nothing_even_if_its_routes_grow() {
+fn a_node_without_a_standing_queue_sends_nothing() {
     let mut link = link([1; 10].into_iter());
-    let delays = [0, 25, 0, 25, 0].into_iter().chain([0; 20]).chain([150; 30]);
-    assert!(!run(&mut link, delays, |_, _| 0).contains(&true));
+    run(&mut link, [0, 25, 0, 25, 0].into_iter(), |_, _| 0);
     link.out.add_lag(&link.env, ValidatorIndex(1), Nonce(1));
     assert!(link.poll_transmit().is_none());
+}
+
+#[test]
+fn a_longer_route_is_no_lag() {
+    let mut link = link([1; 10].into_iter());
+    assert!(!run(&mut link, [0].into_iter().chain([150; 30]), |_, _| 0).contains(&true));
+    assert!(link.out.lags.peak(link.env.now).is_zero());
+}
+
+#[test]
+fn a_node_whose_witnesses_are_not_heard_stands_out() {
+    let mut link = link([1; 10].into_iter());
+    for delay in growing().take(4) {
+        link.env.now = link.env.now + PULSE;
+        link.out.note_delay(&link.env, ms(delay));
+    }
+    assert!(link.out.lags.stands_out(link.env.now));
 }
 
 #[test]
