@@ -2,6 +2,9 @@
 //!
 //! Nobody knows what such a member lacks, and most likely it is dead. So its circle sends each set little more than once.
 //! Every member works out that circle, and takes its own run of the indices. No two then send the same shred.
+//!
+//! Members seldom lose only their way out, but often crash together. So while several are silent, each is sent only what
+//! its first wave may have left short.
 
 use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_shred::Header;
@@ -12,11 +15,17 @@ use crate::tree::{scale, split_mix};
 /// The margin, in shreds for each root of a set's data shreds. That is over two standard deviations of its losses.
 const MARGIN: f64 = 1.07;
 
+/// From this many silent members in a circle on, they are taken to have crashed together.
+pub(super) const SEVERAL: usize = 3;
+/// Each of them is then sent this much of a set, and the margin.
+const SHARE_FOR_SEVERAL: f64 = 0.3;
+
 /// The indices of a set that `me` pushes, as one of these `pushers`. They are the highest, of which first waves have fewest.
 pub(super) fn own_indices(
     header: &Header,
     (me, leader): (ValidatorIndex, ValidatorIndex),
     pushers: &[ValidatorIndex],
+    is_one_of_several: bool,
 ) -> impl ExactSizeIterator<Item = u8> {
     // A leader keeps its own sets only if hardly anyone else is up to push them.
     let sharing = pushers.iter().filter(|&&it| it != leader);
@@ -25,7 +34,8 @@ pub(super) fn own_indices(
         false => sharing.clone().position(|&it| it == me).zip(Some(sharing.count())),
     };
     let data = header.shape.data() as f64;
-    let in_all = (data / (1.0 - PROMISED_LOSS) + MARGIN * data.sqrt()).ceil() as usize;
+    let share = if is_one_of_several { SHARE_FOR_SEVERAL } else { 1.0 / (1.0 - PROMISED_LOSS) };
+    let in_all = (data * share + MARGIN * data.sqrt()).ceil() as usize;
     let run = part.map_or(0..0, |(own, count)| {
         // The runs go round, since a small set has fewer shreds than there are pushers.
         let nth = (own + scale(split_mix(header.slot.0, header.number.into()), count)) % count;

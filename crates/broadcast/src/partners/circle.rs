@@ -17,6 +17,7 @@ use kestrel_link::wire::packet::KeyPrefix;
 use kestrel_link::wire::status::Status;
 
 use super::age::Stamps;
+use super::blind;
 use super::statuses::{LONGEST_PAUSE, has_turn};
 use crate::policy::{PARTNERS, QUIET_PERIOD, SEND_BY, UNKNOWN_ROUND_TRIP};
 use crate::tree::{scale, split_mix};
@@ -139,6 +140,11 @@ impl Circle {
             let pushers = staked.min(if was_ward { PARTNERS } else { CIRCLE });
             (index, (peer.tries < NOTICED_BY_ALL).then_some(pushers))
         })
+    }
+
+    /// Whether [several](blind::SEVERAL) peers with stake are silent.
+    pub(super) fn has_several_silent(&self, now: Time) -> bool {
+        self.peers.values().filter(|it| it.stake > 0 && it.is_silent(now)).count() >= blind::SEVERAL
     }
 
     /// Whether one failure could leave some peer with no partner but this node.

@@ -17,6 +17,7 @@ mod hoarding;
 mod holders;
 mod hostile;
 mod hostile_budgets;
+mod lag;
 mod late_timers;
 mod later_waves;
 mod leading;

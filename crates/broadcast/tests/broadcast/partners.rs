@@ -441,6 +441,27 @@ fn a_member_that_has_long_been_silent_gets_blocks_in_time_while_a_fifth_withhold
     }
 }
 
+#[test]
+fn members_that_fall_silent_together_are_pushed_little_and_still_get_their_blocks() {
+    const SILENT: Range<usize> = 36..40;
+    let mut net = Net::new(partnered(40, 40));
+    net.chain(0..5, 10);
+    net.loss = 0.15;
+    lose(&mut net, |from, _, _| SILENT.contains(&from));
+    net.chain(5..15, 10);
+    net.record();
+    let blocks = net.chain(15..25, 500_000);
+    net.run(1000);
+    for node in &net.nodes[SILENT] {
+        assert!(blocks.iter().all(|&it| node.completed(it) == Some(false)));
+    }
+    let sent = net.recorded();
+    let to_them = || sent.iter().filter(|it| SILENT.contains(&it.to));
+    let pushed = to_them().filter(|it| is_push(&it.body)).count();
+    let waves = to_them().filter(|it| first_wave_shred(&it.body).is_some()).count();
+    assert!(pushed < waves, "{pushed} pushes beside {waves} shreds of waves");
+}
+
 // Bug 400.
 #[test]
 #[should_panic(expected = "nobody else pushes")]
