@@ -382,9 +382,7 @@ impl Link {
                 let is_asked = out.ask_again(env, from, refused, (reading, process));
                 is_asked.then_some(()).ok_or(DropReason::Unsolicited)?;
             }
-            Message::AskLag(nonce) => {
-                out.answer_at_any_address(env, from, &out.lag_message(env, nonce))
-            }
+            Message::AskLag(nonce) => out.answer_ask_lag(env, from, nonce),
             Message::Lag(nonce, lag) => {
                 let is_asked = out.lags.note_told(from, nonce, ms(lag.into()));
                 is_asked.then_some(()).ok_or(DropReason::Unsolicited)?;

@@ -32,12 +32,14 @@ const READING_LIFETIME: Duration = ms(500);
 const RISES: (Duration, Duration) = (ms(12), ms(2000));
 /// A node that lags asks so many witnesses in this time. It asks them all at once, since its queues are still short.
 const WITNESSES: (usize, Duration) = (10, ms(1000));
+/// It waits this long for their first answer, and then asks them again.
+const PATIENCE: Duration = ms(150);
 /// Queues are about if members with this share of the voice lag.
 const SOME: f64 = 0.05;
 
-/// Whether `lag` stands out beside the `usual` one. A node that tells of none may be just short of a standing queue.
+/// Whether `lag` stands out beside the `usual` one. Where all are overloaded, the bursts make one node's twice another's.
 fn far_exceeds(lag: Duration, usual: Duration) -> bool {
-    lag > 2 * usual.max(STANDING_QUEUE)
+    lag > (4 * usual).max(2 * STANDING_QUEUE)
 }
 
 /// A question to a witness.
@@ -47,6 +49,8 @@ struct Question {
     /// This node's peak when it asked. An overload of all would raise a later one beyond every answer.
     own: Duration,
     answer: Option<Duration>,
+    /// Whether it was among the first. Their witnesses may not yet have noticed the same queue, so later answers replace them.
+    is_early: bool,
 }
 
 #[derive(Default)]
@@ -56,12 +60,13 @@ pub struct Lags {
     /// Those of the latest [`PEAK_LIFETIME`], in order.
     questions: VecDeque<Question>,
     ask_at: Time,
-    /// For each member, the latest question of any kind that it has answered, and the peak that it then told.
+    /// For each member, the latest probe or wish that it has answered, and the peak that it then told.
     told: FxHashMap<ValidatorIndex, (Nonce, Duration)>,
     /// Nobody has told of a lag that counts beyond this time.
     calm_from: Time,
-    /// The witnesses' median lag, if at least half of them have lagged under half as long as this node.
-    verdict: Option<Duration>,
+    /// The witnesses' median, and whether at least half of them have lagged under half as long as this node.
+    usual: Duration,
+    is_alone: bool,
 }
 
 /// This node.
@@ -80,12 +85,17 @@ impl Lags {
 
     /// Whether this node has lately lagged far more than most of the stake.
     pub fn has_stood_out(&self, now: Time) -> bool {
-        self.verdict.is_some_and(|usual| far_exceeds(self.peak(now), usual))
+        self.is_alone && far_exceeds(self.peak(now), self.usual)
     }
 
     /// Whether it does so now.
     pub fn stands_out(&self, now: Time) -> bool {
-        self.verdict.is_some_and(|usual| far_exceeds(self.own(now), usual))
+        self.is_alone && far_exceeds(self.own(now), self.usual)
+    }
+
+    /// By how much this node's lag now exceeds the usual one.
+    pub fn excess(&self, now: Time) -> Duration {
+        self.own(now).saturating_sub(self.usual)
     }
 
     /// Returns whether the delay is a lag, or may be the beginning of one.
@@ -103,15 +113,27 @@ impl Lags {
         delay > STANDING_QUEUE && (is_new || !self.periods[0].2.is_zero())
     }
 
+    /// The greatest delay of late, whatever its cause. A witness tells that, since a queue takes periods to show itself.
+    fn longest_delay(&self, now: Time) -> Duration {
+        let recent = self.periods.iter().filter(|it| now < it.0 + PEAK_LIFETIME);
+        recent.map(|it| it.1).max().unwrap_or_default()
+    }
+
     /// Weighs the witnesses' answers. The longer a node's queues are, the later those come. So it goes by the first, and
-    /// stands out even if a period has brought none.
+    /// stands out even if none has come in time.
     fn judge(&mut self, now: Time) {
         while self.questions.pop_front_if(|it| now >= it.nonce.time() + PEAK_LIFETIME).is_some() {}
+        if self.questions.iter().any(|it| !it.is_early && it.answer.is_some()) {
+            self.questions.retain(|it| !it.is_early);
+        }
         let answers = || self.questions.iter().filter_map(|it| Some((it.own, it.answer?)));
         let far_less = answers().filter(|&(own, theirs)| own > 2 * theirs).count();
-        let usual = weighted_quantile(answers().map(|it| (it.1, 1)), 2).unwrap_or_default();
-        self.verdict =
-            (!self.questions.is_empty() && 2 * far_less >= answers().count()).then_some(usual);
+        let median = weighted_quantile(answers().map(|it| (it.1, 1)), 2);
+        self.usual = median.unwrap_or_default();
+        self.is_alone = match median {
+            Some(_) => 2 * far_less >= answers().count(),
+            None => self.questions.front().is_some_and(|it| now >= it.nonce.time() + PATIENCE),
+        };
     }
 }
 
@@ -173,11 +195,10 @@ impl Lags {
 
     /// Takes the `peak` of a member, and returns whether its `nonce` is that of a question or of the latest answer.
     pub(crate) fn note_told(&mut self, from: ValidatorIndex, nonce: Nonce, peak: Duration) -> bool {
-        let peak = if peak > STANDING_QUEUE { peak } else { Duration::ZERO };
         let is_it = |it: &&mut Question| (it.witness, it.nonce) == (from, nonce);
         if let Some(question) = self.questions.iter_mut().rev().find(is_it) {
             question.answer = Some(peak);
-            self.note_answer(from, nonce);
+            return true;
         }
         let Some(told) = self.told.get_mut(&from).filter(|it| it.0 == nonce) else { return false };
         told.1 = peak;
@@ -209,15 +230,22 @@ impl Outputs {
         if !is_suspect || env.now < self.lags.ask_at || !env.is_member() {
             return;
         }
-        self.lags.ask_at = env.now + WITNESSES.1;
+        let is_early = self.lags.questions.is_empty();
+        self.lags.ask_at = env.now + if is_early { PATIENCE } else { WITNESSES.1 };
         for _ in 0..WITNESSES.0 {
             let nonce = self.nonce(env);
             let [high, low] =
                 [0, 1].map(|half| u128::from(self.peers.mac(("witness", nonce.0, half))));
             let witness = epoch.by_stake(high << 64 | low);
             if Some(witness) != env.me {
-                let own = self.lags.peak(env.now).max(delay);
-                self.lags.questions.push_back(Question { witness, nonce, own, answer: None });
+                let own = self.lags.longest_delay(env.now);
+                self.lags.questions.push_back(Question {
+                    witness,
+                    nonce,
+                    own,
+                    answer: None,
+                    is_early,
+                });
                 self.send_unchallenged(env, witness, &Message::AskLag(nonce));
             }
         }
@@ -226,11 +254,16 @@ impl Outputs {
     /// Adds this node's lag, if it has one, to the answer that it has just sent for this `nonce`.
     pub fn add_lag(&mut self, env: &Env, to: ValidatorIndex, nonce: Nonce) {
         if !self.lags.peak(env.now).is_zero() {
-            self.send_unchallenged(env, to, &self.lag_message(env, nonce));
+            self.send_unchallenged(env, to, &message(nonce, self.lags.peak(env.now)));
         }
     }
 
-    pub(crate) fn lag_message(&self, env: &Env, nonce: Nonce) -> Message {
-        Message::Lag(nonce, self.lags.peak(env.now).as_millis().try_into().unwrap_or(u16::MAX))
+    /// Answers as a witness.
+    pub(crate) fn answer_ask_lag(&mut self, env: &Env, to: ValidatorIndex, nonce: Nonce) {
+        self.answer_at_any_address(env, to, &message(nonce, self.lags.longest_delay(env.now)));
     }
+}
+
+fn message(nonce: Nonce, lag: Duration) -> Message {
+    Message::Lag(nonce, lag.as_millis().try_into().unwrap_or(u16::MAX))
 }

@@ -80,7 +80,7 @@ fn a_longer_route_is_no_lag() {
 #[test]
 fn a_node_whose_witnesses_are_not_heard_stands_out() {
     let mut link = link([1; 10].into_iter());
-    for delay in growing().take(4) {
+    for delay in growing().take(5) {
         link.env.now = link.env.now + PULSE;
         link.out.note_delay(&link.env, ms(delay));
     }
