@@ -35,7 +35,7 @@ pub struct LinkView {
     link_rate: Rate,
     shreds_in_a_datagram: usize,
     nothing_spare_until: Option<Time>,
-    stands_out: bool,
+    sheds: bool,
     /// By validator index, for the addresses of that moment.
     paths: Arc<[Path]>,
 }
@@ -64,7 +64,7 @@ impl LinkView {
             link_rate: out.link_rate(env),
             shreds_in_a_datagram: out.sizes.shreds_in_a_datagram(),
             nothing_spare_until: out.has_nothing_spare_until(env),
-            stands_out: out.lags.stands_out(env.now),
+            sheds: out.lags.sheds(env),
             paths: (0..).map(ValidatorIndex).zip(out.peers.confirmed_until()).map(path).collect(),
         }
     }
@@ -235,7 +235,7 @@ impl Port for ShardPort {
     }
 
     fn send_run(&mut self, env: &Env, to: ValidatorIndex, run: &Run, is_bulk: bool) {
-        if self.view.stands_out && run.is_relayed(env) {
+        if self.view.sheds && run.is_relayed(env) {
             return self.count_many(Counter::ShedShreds, run.len());
         }
         let Some(size) = self.own_path(env.now, to) else {

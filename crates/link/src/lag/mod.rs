@@ -34,6 +34,8 @@ const RISES: (Duration, Duration) = (ms(12), ms(2000));
 const WITNESSES: (usize, Duration) = (10, ms(1000));
 /// It waits this long for their first answer, and then asks them again.
 const PATIENCE: Duration = ms(150);
+/// Among so few members with stake, each has more of a set than a first wave can spare.
+const MOST_INDISPENSABLE: usize = 8;
 /// Queues are about if members with this share of the voice lag.
 const SOME: f64 = 0.05;
 
@@ -91,6 +93,13 @@ impl Lags {
     /// Whether it does so now.
     pub fn stands_out(&self, now: Time) -> bool {
         self.is_alone && far_exceeds(self.own(now), self.usual)
+    }
+
+    /// Whether it is to drop what it owes others, which would come too late and hold up what it is owed. The other relays
+    /// make up for that only if it is one of many.
+    pub fn sheds(&self, env: &Env) -> bool {
+        self.stands_out(env.now)
+            && env.cluster.epoch_at(env.now).staked().len() > MOST_INDISPENSABLE
     }
 
     /// By how much this node's lag now exceeds the usual one.
