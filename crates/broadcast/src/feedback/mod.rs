@@ -27,6 +27,7 @@ use self::probing::Probing;
 use self::service::Service;
 use self::suspects::Suspects;
 use crate::ingest::assembly::Assembly;
+use crate::leader::busy_slots;
 use crate::relay::maps::RelayMaps;
 
 #[derive(Default)]
@@ -104,8 +105,8 @@ fn record(env: &Env, out: &mut Outputs, maps: &mut RelayMaps, outcome: &SlotOutc
     let me = env.me.and_then(|me| env.cluster.epoch(slot).member(me)).filter(|me| me.stake > 0);
     let Some((trees, me)) = trees.zip(me) else { return };
     let has_duty = trees.gives_duty(&env.cluster, me.index);
-    // A leader gives no duty to the leaders of the slots next to its own, whatever it thinks of them.
-    let is_busy = is_own(slot.next()) || is_own(Slot(slot.0.saturating_sub(1)));
+    // A leader gives no duty to the leaders of the slots near its own, whatever it thinks of them.
+    let is_busy = busy_slots(env, slot).any(is_own);
     let is_passed_over = !has_duty && !is_busy && trees.has_relays_near(me.index);
     let tally = maps.record.tally(env.now);
     tally.waves += 1;

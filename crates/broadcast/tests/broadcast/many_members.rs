@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use kestrel_protocol::{Message, RelayMapId};
 use kestrel_shred::Slot;
 
-use crate::net::{Net, Sent, bytes, file};
+use crate::net::{Net, Sent, bytes, file, key};
 use crate::traffic::{announced_map, assignment, first_wave_map, message};
 
 const NODES: usize = 90;
@@ -165,4 +165,15 @@ fn the_calls_that_end_just_before_a_map_do_not_raise_the_loss_that_it_is_made_fo
         net.with(0, |node, _| node.link().out.peers.loss().unwrap())
     });
     assert!((0.13..0.17).contains(&(losses.iter().sum::<f64>() / 3.0)), "{losses:?}");
+}
+
+#[test]
+fn a_leader_of_many_has_no_duty_from_two_slots_before_its_own_to_one_after() {
+    let mut file = file([1; NODES]);
+    file.leaders = (0..10).map(|node| key(node).public()).collect();
+    file.protocol.fanout = 10;
+    let mut net = Net::new(file);
+    let map = first_wave_map(&mut net, 4);
+    let idle = (0..NODES).filter(|&node| !assignment(&net, &map, node).may_relay());
+    assert_eq!(Vec::from_iter(idle), [3, 4, 5, 6]);
 }
