@@ -9,7 +9,7 @@
 **Fix.** Each process draws a number, and puts it in the connection id with which it begins a handshake (`messages/src/process.rs`). When a peer's new process has proved its key, the receiver closes the connections of the
 earlier one, which drops their unfinished bodies. "Earlier" goes by when a handshake was first heard, so it needs no clock of the peer's. A live sender's two connections have one number, and both stay.
 
-Quinn gives the server that id even after a retry, and the client checks it in the handshake. Earlier releases ignore it, so the order holds only if both ends have this fix.
+Quinn gives the server that id even after a retry, and the client checks it in the handshake. Earlier releases ignore it, so the order holds only if the receiver and one of the sender's two processes have this fix.
 
 **Tests.** `a_message_of_a_crashed_sender_never_comes_after_one_of_its_successor`. Its script is in `tests/bugs/scripts.txt`.
 

@@ -25,7 +25,7 @@ use crate::serve::serve;
 use crate::tls;
 use crate::wire::{ENDED, REFUSED, Stream};
 
-/// Which of a peer's processes has dialled a connection, if it has said, and when that was first heard.
+/// Which of a peer's processes has dialled a connection, unless it is of an earlier release, and when that was first heard.
 #[derive(Clone, Copy)]
 struct Dialler {
     process: Option<Process>,
@@ -34,8 +34,7 @@ struct Dialler {
 
 impl Dialler {
     fn has_replaced(self, other: Self) -> bool {
-        self.process.zip(other.process).is_some_and(|(new, old)| new != old)
-            && self.heard_at > other.heard_at
+        self.process != other.process && self.heard_at > other.heard_at
     }
 }
 

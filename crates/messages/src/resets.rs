@@ -1,9 +1,13 @@
-//! Stateless resets that say which datagram has drawn them.
+//! Stateless resets that say which datagram has drawn them, and how old their process is.
 //!
-//! A process resets a connection that it does not know, as after a restart. Whatever was sent from that datagram on has not
-//! reached the process before it, and so can be sent again. The reset has the datagram's [`Tail`] where an id would be.
+//! A process resets a connection that it does not know, as after a restart. A body has not reached the process before it if both
+//! of these hold, and can then be sent again:
+//!
+//! - It was written after the new process had begun. That alone would not do if an address moves between two live hosts.
+//! - It left no earlier than the datagram that drew the reset. That alone would not do if that datagram was overtaken.
 
 use std::collections::VecDeque;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use quinn::crypto::{CryptoError, HmacKey};
@@ -17,9 +21,13 @@ const KEPT_TAILS: usize = 512;
 /// A node has at most two connections with a peer, and a process may have had as many before.
 const KEPT_TOKENS: usize = 4;
 
+/// An age is three bytes of milliseconds, since the shortest reset has room for no more. This one stands for any greater.
+const OLDEST_MS: u32 = 0xff_ffff;
+
 /// The key of the tokens. Quinn derives a reset's token and sends the reset before it does anything else.
 pub struct Resetter {
     key: hmac::Key,
+    began: Instant,
     /// The latest token that was derived, and its id.
     latest: Mutex<(Token, Id)>,
     /// The datagrams that quinn is handling.
@@ -29,7 +37,7 @@ pub struct Resetter {
 impl Resetter {
     pub fn new(secret: &[u8]) -> Self {
         let key = hmac::Key::new(hmac::HMAC_SHA256, secret);
-        Self { key, latest: Mutex::default(), batch: Mutex::default() }
+        Self { key, began: Instant::now(), latest: Mutex::default(), batch: Mutex::default() }
     }
 
     pub fn note_batch<'a>(&self, datagrams: impl Iterator<Item = &'a [u8]>) {
@@ -43,7 +51,9 @@ impl Resetter {
         let (token, id) = *self.latest.lock();
         let (first, rest) = datagram.strip_suffix(&token)?.split_first()?;
         let (_, tail) = self.batch.lock().iter().copied().find(|it| it.0 == id)?;
-        Some([&[*first][..], &tail, rest.get(tail.len()..)?, &token].concat())
+        let age = self.began.elapsed().as_millis().min(OLDEST_MS.into()) as u32;
+        let stamp = [&tail, &age.to_le_bytes()[..3]].concat();
+        Some([&[*first][..], &stamp, rest.get(stamp.len()..)?, &token].concat())
     }
 }
 
@@ -64,21 +74,34 @@ impl HmacKey for Resetter {
     }
 }
 
+/// A point in a [`Trail`].
+#[derive(Clone, Copy)]
+pub struct Mark {
+    /// How many datagrams had left.
+    sent: u64,
+    at: Instant,
+}
+
 /// The datagrams that have left for a dialled address, and the resets that have come from there.
-#[derive(Default)]
 pub struct Trail {
+    dialled_at: Instant,
     sent: u64,
     /// Those of the latest datagrams, the oldest first.
     tails: VecDeque<Tail>,
     /// Only the first reset with a token counts, since that ends its connection.
     tokens: VecDeque<Token>,
-    /// How many datagrams had left before the one that drew a reset. The trail cannot tell whose a reset is, so this is the most.
-    before_reset: Option<u64>,
+    /// From where on the connection was unknown at the other end. The trail cannot tell whose a reset is, so this is the latest.
+    unknown_from: Option<Mark>,
 }
 
 impl Trail {
-    pub fn sent(&self) -> u64 {
-        self.sent
+    pub fn new(dialled_at: Instant) -> Self {
+        let (tails, tokens) = (VecDeque::new(), VecDeque::new());
+        Self { dialled_at, sent: 0, tails, tokens, unknown_from: None }
+    }
+
+    pub fn mark(&self, at: Instant) -> Mark {
+        Mark { sent: self.sent, at }
     }
 
     pub fn note_sent(&mut self, datagram: &[u8]) {
@@ -89,23 +112,33 @@ impl Trail {
         self.sent += 1;
     }
 
-    /// Takes a datagram that may be a reset. If it names no datagram, as that of an earlier release, the latest is assumed.
-    pub fn note_reset(&mut self, datagram: &[u8]) {
-        let (Some(named), Some(token)) = (header::short_id(datagram), datagram.last_chunk()) else {
+    /// Takes a datagram that may be a reset.
+    pub fn note_reset(&mut self, now: Instant, datagram: &[u8]) {
+        let Some(token) = datagram.last_chunk().filter(|it| !self.tokens.contains(it)) else {
             return;
         };
-        if !self.tokens.contains(token) {
-            self.tokens.truncate(KEPT_TOKENS - 1);
-            self.tokens.push_front(*token);
-            let later = self.tails.iter().rev().position(|&it| it == named).unwrap_or(0);
-            let before = self.sent.saturating_sub(1 + later as u64);
-            self.before_reset = self.before_reset.max(Some(before));
-        }
+        self.tokens.truncate(KEPT_TOKENS - 1);
+        self.tokens.push_front(*token);
+        // Without a restart that the reset shows, only a body in the very last datagram is sent again.
+        let last = Mark { sent: self.sent.saturating_sub(1), at: self.dialled_at };
+        let new = self.read_restart(now, datagram).unwrap_or(last);
+        let old = self.unknown_from.unwrap_or(new);
+        self.unknown_from = Some(Mark { sent: old.sent.max(new.sent), at: old.at.max(new.at) });
     }
 
-    /// Whether a connection that has been reset was unknown at the other end for all but the first `sent` datagrams.
-    pub fn was_unknown_after(&self, sent: u64) -> bool {
-        self.before_reset.is_some_and(|it| it <= sent)
+    /// What a reset shows, if it is stamped and its process is younger than the connection.
+    fn read_restart(&self, now: Instant, reset: &[u8]) -> Option<Mark> {
+        let (named, &[a, b, c]) = (header::short_id(reset)?, reset.get(9..)?.first_chunk()?);
+        let later = self.tails.iter().rev().position(|&it| it == named)?;
+        let age = Some(u32::from_le_bytes([a, b, c, 0])).filter(|&it| it < OLDEST_MS)?;
+        // The reset's way here only makes this later than the true start.
+        let at = now.checked_sub(Duration::from_millis(age.into()))?;
+        (at > self.dialled_at).then_some(Mark { sent: self.sent - 1 - later as u64, at })
+    }
+
+    /// Whether a connection that has been reset was unknown at the other end from this `mark` on.
+    pub fn was_unknown_from(&self, mark: Mark) -> bool {
+        self.unknown_from.is_some_and(|it| it.sent <= mark.sent && it.at <= mark.at)
     }
 }
 
@@ -113,21 +146,40 @@ impl Trail {
 mod tests {
     use super::*;
 
-    /// Of five datagrams, how many may have reached the old process, after these resets of (token, datagram named).
-    fn doubtful(resets: &[(u8, u8)]) -> usize {
-        let mut trail = Trail::default();
-        (0..5).for_each(|it| trail.note_sent(&[it; 40]));
-        for &(token, named) in resets {
-            trail.note_reset(&[&[0x40][..], &[named; 8], &[token; 16]].concat());
+    /// Five datagrams leave 10 to 14 s after the dial, each with a body. Returns how many of those may have reached the old
+    /// process, after these resets of (token, datagram named, age in seconds), which come at 20 s.
+    fn doubtful(resets: &[(u8, u8, u32)]) -> usize {
+        let start = Instant::now();
+        let (mut trail, at) = (Trail::new(start), |it: u8| start + Duration::from_secs(it.into()));
+        let marks = [0, 1, 2, 3, 4].map(|it| {
+            let mark = trail.mark(at(10 + it));
+            trail.note_sent(&[it; 40]);
+            mark
+        });
+        for &(token, named, age) in resets {
+            let age = (1000 * age).to_le_bytes();
+            trail.note_reset(at(20), &[&[0x40][..], &[named; 8], &age[..3], &[token; 16]].concat());
         }
-        (0..5).filter(|&it| !trail.was_unknown_after(it)).count()
+        marks.into_iter().filter(|&it| !trail.was_unknown_from(it)).count()
     }
 
     #[test]
     fn only_the_datagrams_before_the_one_that_drew_a_reset_are_in_doubt() {
-        assert_eq!([0, 2].map(|named| doubtful(&[(1, named), (1, 4)])), [0, 2]);
+        assert_eq!([0, 2].map(|named| doubtful(&[(1, named, 15), (1, 4, 15)])), [0, 2]);
         assert_eq!(doubtful(&[]), 5);
-        assert_eq!(doubtful(&[(1, 99)]), 4, "it names none");
-        assert_eq!(doubtful(&[(1, 0), (2, 3), (3, 1)]), 3, "any of them may be the connection's");
+        assert_eq!(doubtful(&[(1, 99, 15)]), 4, "it names none");
+        let three = [(1, 0, 15), (2, 3, 15), (3, 1, 15)];
+        assert_eq!(doubtful(&three), 3, "any of them may be the connection's");
+    }
+
+    // Bug 3800.
+    #[test]
+    fn datagrams_that_may_have_overtaken_the_one_that_drew_a_reset_are_in_doubt() {
+        assert_eq!([7, 1].map(|age| doubtful(&[(1, 0, age)])), [3, 5]);
+        assert_eq!(
+            doubtful(&[(1, 0, 60)]),
+            4,
+            "its process has run beside the old one, or is that"
+        );
     }
 }

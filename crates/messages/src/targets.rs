@@ -5,6 +5,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Instant;
 
 use parking_lot::Mutex;
 use quinn::ConnectionId;
@@ -47,7 +48,8 @@ pub struct Target {
 impl Targets {
     pub fn add(&self, address: SocketAddr, first_id: ConnectionId) -> Target {
         let address = plain(address);
-        let entry = Entry { first_id, own_id: None, source: None, trail: Trail::default() };
+        let entry =
+            Entry { first_id, own_id: None, source: None, trail: Trail::new(Instant::now()) };
         self.0.lock().by_address.entry(address).or_default().push(entry);
         Target { targets: self.clone(), address, first_id }
     }
@@ -70,7 +72,7 @@ impl Targets {
     pub fn note_reset(&self, from: SocketAddr, datagram: &[u8]) {
         let mut tables = self.0.lock();
         let entries = tables.by_address.get_mut(&from).into_iter().flatten();
-        entries.for_each(|it| it.trail.note_reset(datagram));
+        entries.for_each(|it| it.trail.note_reset(Instant::now(), datagram));
     }
 
     /// Gives `also_from` the dialled addresses, other than `from`, whose connections the datagram may be for.

@@ -24,7 +24,7 @@ use crate::limits::{LONG_PATIENCE, MAX_MESSAGE_BYTES, SHORT_BYTES};
 use crate::link::Link;
 use crate::peers::Peer;
 use crate::pool::Held;
-use crate::resets::Trail;
+use crate::resets::{Mark, Trail};
 use crate::room::{Arrival, Room};
 use crate::socket::Socket;
 
@@ -81,25 +81,24 @@ pub struct Stream {
     pub link: Arc<Link>,
     pub send: SendStream,
     recv: RecvStream,
-    /// If a whole body has been handed to QUIC, and may have been kept: how many datagrams had left for the peer before.
-    written_after: Option<u64>,
+    /// If a whole body has been handed to QUIC, and may have been kept: when that was.
+    written_at: Option<Mark>,
 }
 
 impl Stream {
     pub fn new(link: Arc<Link>, (send, recv): (SendStream, RecvStream)) -> Self {
-        Self { link, send, recv, written_after: None }
+        Self { link, send, recv, written_at: None }
     }
 
     /// Whether the peer may have kept the body, now that the connection has ended for this reason.
     pub fn may_have_arrived(&self, why: &ConnectionError) -> bool {
-        let has_met_successor = |sent| self.trail(|it| it.was_unknown_after(sent));
-        self.written_after
-            .is_some_and(|it| !(*why == ConnectionError::Reset && has_met_successor(it)))
+        let has_met_successor = |mark| self.trail(|it| it.was_unknown_from(mark)) == Some(true);
+        self.written_at.is_some_and(|it| !(*why == ConnectionError::Reset && has_met_successor(it)))
     }
 
     /// Only a caller asks whether a body has arrived, so an accepted connection needs no trail.
-    fn trail<T: Default>(&self, read: impl FnOnce(&Trail) -> T) -> T {
-        self.link.target.as_ref().map(|it| it.trail(read)).unwrap_or_default()
+    fn trail<T>(&self, read: impl FnOnce(&Trail) -> T) -> Option<T> {
+        self.link.target.as_ref().map(|it| it.trail(read))
     }
 
     pub async fn read_exact(&mut self, bytes: &mut [u8]) -> Result<(), Broken> {
@@ -154,7 +153,7 @@ impl Stream {
         match self.read_signal().await? {
             Signal::Go => {}
             Signal::Wait => {
-                self.written_after = None;
+                self.written_at = None;
                 tokio::select! {
                     biased;
                     () = &mut given_up => return Err(Broken),
@@ -201,7 +200,8 @@ impl Stream {
                 Err(_) => return Err(Broken),
             }
         }
-        self.written_after = self.written_after.or_else(|| Some(self.trail(Trail::sent)));
+        self.written_at =
+            self.written_at.or_else(|| self.trail(|it| it.mark(Instant::now().into())));
         Ok(())
     }
 
