@@ -29,6 +29,8 @@ pub enum Delivery {
 
 type Queued = (BlockInfo, Option<Weak<[Set]>>);
 
+impl crate::client::feed::Item for Queued {}
+
 /// The blocks that a node verifies. See [`Transport::deliveries`](crate::Transport::deliveries).
 pub struct Deliveries {
     lanes: Lanes,

@@ -14,11 +14,55 @@ use crate::error::Error;
 /// How many events a client may fall behind before it is cut off. That is some minutes' worth.
 pub(super) const MAX_BACKLOG: usize = 4096;
 
+/// What a queue holds. One root can pass more empty slots than a client may be behind, so a *run* of items that differ
+/// only by even steps takes one place.
+pub(crate) trait Item: Clone {
+    /// How far `later` is ahead, if the two may be in one run.
+    fn distance_to(&self, _later: &Self) -> Option<u64> {
+        None
+    }
+
+    fn advance(&mut self, _distance: u64) {}
+}
+
+struct Run<T> {
+    first: T,
+    /// How many items follow that, and the distance from each to the next.
+    more: u64,
+    step: u64,
+}
+
+impl<T: Item> Run<T> {
+    /// Returns whether `item` has joined it.
+    fn take(&mut self, item: &T) -> bool {
+        let Some(distance) = self.first.distance_to(item) else { return false };
+        let step = if self.more == 0 { distance } else { self.step };
+        let is_next = step.checked_mul(self.more + 1) == Some(distance);
+        if is_next {
+            (self.more, self.step) = (self.more + 1, step);
+        }
+        is_next
+    }
+}
+
 struct State<T> {
-    items: VecDeque<T>,
+    items: VecDeque<Run<T>>,
     /// Why no more will come.
     end: Option<Error>,
     reader: Option<Waker>,
+}
+
+impl<T: Item> State<T> {
+    fn pop(&mut self) -> Option<T> {
+        let run = self.items.front_mut()?;
+        if run.more == 0 {
+            return self.items.pop_front().map(|run| run.first);
+        }
+        let item = run.first.clone();
+        run.first.advance(run.step);
+        run.more -= 1;
+        Some(item)
+    }
 }
 
 struct Shared<T>(Mutex<State<T>>);
@@ -38,12 +82,12 @@ pub(super) fn new<T>() -> (Feeder<T>, Feed<T>) {
 /// A client's end of its queue.
 pub(crate) struct Feed<T = TimedEvent>(Arc<Shared<T>>);
 
-impl<T> Feed<T> {
+impl<T: Item> Feed<T> {
     /// The next item, or why there are no more. If the call is cancelled, nothing is lost.
     pub(crate) async fn next(&mut self) -> Result<T, Error> {
         poll_fn(|context| {
             let mut state = self.0.state();
-            let next = state.items.pop_front().map(Ok).or_else(|| state.end.clone().map(Err));
+            let next = state.pop().map(Ok).or_else(|| state.end.clone().map(Err));
             state.reader = next.is_none().then(|| context.waker().clone());
             next.map_or(Poll::Pending, Poll::Ready)
         })
@@ -68,11 +112,16 @@ impl<T> Feeder<T> {
     }
 
     /// Queues `item` and returns true, or cuts off a reader that is too far behind.
-    pub(super) fn push(&mut self, item: T) -> bool {
+    pub(super) fn push(&mut self, item: T) -> bool
+    where
+        T: Item,
+    {
         let mut state = self.shared.state();
         self.has_news = true;
-        if state.items.len() < MAX_BACKLOG {
-            state.items.push_back(item);
+        if state.items.back_mut().is_some_and(|run| run.take(&item)) {
+            return true;
+        } else if state.items.len() < MAX_BACKLOG {
+            state.items.push_back(Run { first: item, more: 0, step: 0 });
         } else {
             state.end = Some(Error::Lagged);
         }
@@ -104,6 +153,8 @@ mod tests {
     use std::task::{Context, Wake};
 
     use super::*;
+
+    impl Item for i32 {}
 
     #[derive(Default)]
     struct Wakes(AtomicUsize);

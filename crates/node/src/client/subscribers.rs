@@ -7,7 +7,7 @@ use kestrel_protocol::{Event, Time};
 use kestrel_shred::Lane;
 
 pub(crate) use crate::client::feed::Feed;
-use crate::client::feed::{self, Feeder};
+use crate::client::feed::{self, Feeder, Item};
 use crate::error::Error;
 
 /// The most subscriptions that may be open. The same limit applies separately to byte streams, and to the
@@ -31,6 +31,24 @@ pub struct TimedEvent {
     pub replayed: bool,
 }
 
+/// The slots that one turn reports missing in one lane make a run.
+impl Item for TimedEvent {
+    fn distance_to(&self, later: &Self) -> Option<u64> {
+        let (Event::Missing(first), Event::Missing(slot)) = (&self.event, &later.event) else {
+            return None;
+        };
+        let is_alike =
+            (self.at, self.lane, self.replayed) == (later.at, later.lane, later.replayed);
+        slot.0.checked_sub(first.0).filter(|_| is_alike)
+    }
+
+    fn advance(&mut self, distance: u64) {
+        if let Event::Missing(slot) = &mut self.event {
+            slot.0 += distance;
+        }
+    }
+}
+
 /// Whether a queue takes an item; `None` if it takes all.
 type Filter<T> = Option<fn(&T) -> bool>;
 
@@ -47,7 +65,7 @@ impl<T> Default for Queues<T> {
     }
 }
 
-impl<T: Clone> Queues<T> {
+impl<T: Item> Queues<T> {
     pub(crate) fn is_empty(&self) -> bool {
         self.queues.is_empty()
     }
@@ -144,7 +162,7 @@ mod tests {
 
     fn missing(slot: usize) -> TimedEvent {
         TimedEvent {
-            at: Time(1),
+            at: Time(1 + slot as u64),
             lane: None,
             event: Event::Missing(Slot(slot as u64)),
             replayed: false,
@@ -162,6 +180,19 @@ mod tests {
         (0..MAX_BACKLOG).for_each(|slot| assert_eq!(block_on(slow.next()), Ok(missing(slot))));
         (0..2).for_each(|_| assert_eq!(block_on(slow.next()), Err(Error::Lagged)));
         assert_eq!((subscribers.counts(), subscribers.recent.len()), ((1, 1), REMEMBERED_EVENTS));
+    }
+
+    // Bug 3621.
+    #[test]
+    fn a_root_that_passes_any_number_of_empty_slots_cuts_off_no_subscriber() {
+        let mut subscribers = Subscribers::default();
+        let mut feed = subscribers.events.add(None).unwrap();
+        // The slots are of one lane of three, and a few have blocks.
+        let slots = (0..30 * MAX_BACKLOG).step_by(3).filter(|it| it % 1000 != 0).chain([7, 7, 5]);
+        let events = slots.map(|slot| TimedEvent { at: Time(1), ..missing(slot) });
+        events.clone().for_each(|event| subscribers.deliver(event));
+        events.for_each(|event| assert_eq!(block_on(feed.next()), Ok(event)));
+        assert!(feed.is_empty() && subscribers.counts() == (1, 0));
     }
 
     #[test]

@@ -96,11 +96,12 @@ fn the_rooted_chain_gives_each_block_once_however_far_its_reader_falls_behind() 
         let mut chain = node.rooted_chain(Slot(2));
         assert_eq!(chain.next().await?, blocks[1]);
 
-        // The root passes these slots, and so each is an event that the reader leaves unread.
-        for slot in 3..4500 {
+        // The root passes these slots, and so each is an event that the reader leaves unread. Their uneven gaps make
+        // every two of them take a place in its queue.
+        for slot in (3..13_500).filter(|it| it % 3 != 0) {
             node.open_slot(Slot(slot), node.key()).await?;
         }
-        for slot in [4500, 4501] {
+        for slot in [13_500, 13_501] {
             blocks.push(lead(&node, slot, blocks.last().copied()).await?);
             node.set_root(blocks[blocks.len() - 1]).await?;
         }
