@@ -168,6 +168,10 @@ impl Error {
             || matches!(cause.raw_os_error(), Some(libc::EMFILE | libc::ENFILE))
     }
 
+    pub(crate) fn is_forbidden(&self) -> bool {
+        matches!(self, Self::Io { cause, .. } if cause.kind() == io::ErrorKind::PermissionDenied)
+    }
+
     /// A start cannot tell a failed read that will pass from two bad sectors, so it names the way out of those.
     pub(crate) fn advising_recovery(self) -> Self {
         match self {

@@ -1,8 +1,9 @@
 //! Moving the oldest segments to the archive.
 //!
 //! A move stores each segment's object and reads it back, records that in the log, and only then removes
-//! the file. A file that is still there after its record is a *leftover*: a crash came in between, or a held
-//! block is damaged in it. It moves again, and holds up no later segment meanwhile.
+//! the file. A file that is still there after its record is a *leftover*: a crash came in between, a held
+//! block is damaged in it, or it may not be opened, and so has no object yet. It moves again, and holds up no later
+//! segment meanwhile.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -215,23 +216,25 @@ impl Archiver {
         let note = Note { archive: Some(visit.check(note)?), ..note };
         let try_once = |segment| self.store(&visit, segment, kept.contains_key(&segment));
         let store = |&segment: &u32| match try_once(segment) {
-            Err(Error::Io { cause, .. }) if cause.kind() == CHANGED => try_once(segment),
-            stored => stored,
+            Err(Error::Io { cause, .. }) if cause.kind() == CHANGED => try_once(segment).map(Some),
+            Err(_) if self.is_forbidden(segment) => Ok(None),
+            stored => stored.map(Some),
         };
         let disk = &self.reader.shared.folder.disk;
         let (threads, end) = (self.threads_for(&visit, due), disk.now() + STEP_TIME);
         let results = map_until_failure(due, threads, store, || disk.now() >= end);
         let failure = results.iter().find_map(|result| result.as_ref().err().cloned());
-        let (mut before, mut stored) = (self.moved_before(), Vec::new());
-        for packed in results.into_iter().flatten() {
-            if packed.object.id.segment <= before {
-                before = before.max(packed.object.id.segment + 1);
-                stored.push(packed);
+        let (mut before, mut stored, mut forbidden) = (self.moved_before(), Vec::new(), Vec::new());
+        for (&segment, result) in due.iter().zip(results) {
+            if let Some(packed) = result.ok().filter(|_| segment <= before) {
+                before = before.max(segment + 1);
+                forbidden.extend(packed.is_none().then_some(segment));
+                stored.extend(packed);
             }
         }
         let (mut records, note) = self.records(&visit, note, before, &stored)?;
         let conclude = |writer: &Mutex<Writer>| -> Result<bool> {
-            let mut has_changed = !records.is_empty();
+            let mut has_changed = !records.is_empty() || before > self.moved_before();
             if has_changed {
                 let mut writer = writer.lock();
                 // The writer may have rooted or mended earlier blocks since the note was made.
@@ -240,6 +243,7 @@ impl Archiver {
                 records.push(Record::Archived(Note { before_slot, ..note }.archived(before)));
                 writer.append(records)?;
             }
+            kept.extend(forbidden.into_iter().map(|it| (it, disk.now() + LOOK_AGAIN)));
             for packed in stored {
                 has_changed |= self.remove_unless_damaged(packed, kept)?;
             }
@@ -247,6 +251,10 @@ impl Archiver {
         };
         let Some(has_changed) = self.writer.with(conclude).transpose()? else { return Ok(false) };
         failure.filter(|_| !has_changed).map_or(Ok(has_changed), Err)
+    }
+
+    fn is_forbidden(&self, segment: u32) -> bool {
+        size_of_segment(&self.reader.shared.folder, segment).is_err_and(|it| it.is_forbidden())
     }
 
     /// After a failure one segment moves alone, since the link may be too thin for several to arrive in time.
@@ -298,10 +306,23 @@ impl Archiver {
             }
         }
         if let Some(last) = note.last.filter(|_| !records.is_empty()) {
-            note.before_slot = self.first_local_slot(before)?;
+            note.before_slot = self.first_local_slot(self.first_unstored(before, stored)?)?;
             visit.write_receipt(last)?;
         }
         Ok((records, note))
+    }
+
+    /// The first segment that has no object, even with those that have just been `stored`. It is at most `before`.
+    fn first_unstored(&self, before: u32, stored: &[Packed]) -> Result<u32> {
+        let files = Vec::from_iter(self.tally.lock().sizes.range(..before).map(|(&it, _)| it));
+        for segment in files {
+            if stored.iter().all(|it| it.object.id.segment != segment)
+                && self.reader.shared.object(segment)?.is_none()
+            {
+                return Ok(segment);
+            }
+        }
+        Ok(before)
     }
 
     /// The slot after the rooted blocks that all end before this segment. It may pass those that are linked meanwhile.

@@ -25,7 +25,14 @@ impl Tally {
             None => changed.extend(shared.folder.numbers::<u32>(SEGMENTS)?),
         }
         for &number in changed.range(..last) {
-            let size = size_of_segment(&shared.folder, number)?;
+            let size = match size_of_segment(&shared.folder, number) {
+                // Until it may be opened, it counts as much as the largest.
+                Err(error) if error.is_forbidden() => {
+                    shared.punched.lock().insert(number);
+                    Some(self.sizes.values().copied().max().unwrap_or(0))
+                }
+                size => size?,
+            };
             self.remove(number);
             self.bytes += size.unwrap_or(0);
             self.sizes.extend(size.map(|size| (number, size)));

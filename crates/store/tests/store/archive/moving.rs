@@ -406,13 +406,48 @@ fn large_segments_from_before_the_limit_move_one_at_a_time_and_free_the_disk_as_
 
 // Bug 1660.
 #[test]
-#[should_panic(expected = "over the limit")]
 fn a_segment_that_may_not_be_opened_holds_up_no_later_one() {
     let rig = Rig::holding(&history());
     rig.frail.disk.machine().forbidden = Some("/data/segments/0000000001".into());
     (0..100).for_each(|_| _ = rig.archiver.step());
     rig.frail.disk.machine().forbidden = None;
     assert!(rig.local_bytes() <= LIMIT, "over the limit, with {} objects", rig.objects().len());
+}
+
+// Bug 1660.
+#[test]
+fn such_a_segment_stays_in_the_folder_and_moves_once_it_may_be_opened() {
+    let (blocks, path) = (history(), std::path::Path::new("/data/segments/0000000001"));
+    for (restarts, recovers) in [(false, false), (true, false), (true, true)] {
+        let mut rig = Rig::holding(&blocks[..30]);
+        rig.frail.disk.machine().forbidden = Some(path.into());
+        rig.settle();
+        rig.root(&blocks[30..]);
+        rig.wait(10);
+        rig.settle();
+        assert!(rig.local_bytes() <= LIMIT && rig.frail.image().files().contains_key(path));
+        assert_has_moved_all_before_its_slot(&rig, &blocks);
+        let stalled_at = rig.reader.archived_before();
+
+        rig.frail.disk.machine().forbidden = None;
+        if recovers {
+            let disk = kestrel_testkit::FrailDisk::new(rig.frail.image().after_power_cut(0));
+            let mut recovery =
+                kestrel_store::Recovery::open(Arc::new(disk.clone()), "/data".as_ref()).unwrap();
+            recovery.set_archive(Arc::new(rig.archive.clone())).unwrap();
+            assert!(recovery.run(|_, _| ()).unwrap().incomplete.is_empty());
+            let image = disk.machine().image.clone();
+            rig = rig.restart_on(image);
+        } else if restarts {
+            rig = rig.restart();
+        }
+        rig.assert_reads(&blocks);
+        rig.wait(10);
+        rig.settle();
+        assert!(!rig.frail.image().files().contains_key(path));
+        assert!(rig.reader.archived_before() > stalled_at);
+        rig.restart().assert_reads(&blocks);
+    }
 }
 
 #[track_caller]
