@@ -9,3 +9,4 @@
 - **Why it is a limit:** "Damaged" is true of both, no bytes are lost, and the next root prunes the fork again.
   A note of the prune in the fork's own segment would tell them apart, but a sealed segment is never written again, which is what keeps its blocks safe from a torn write.
 - **Test:** `a_freed_fork_whose_prune_is_lost_reads_as_damaged_until_it_is_pruned_again`.
+  `a_freed_fork_whose_prune_is_lost_stays_gone` is expected to fail.

@@ -8,3 +8,4 @@
   The early block stays held and readable, and filling in roots it once a peer has sent the missing one.
 - **Why it is a limit:** The block that would link the two parts is in no source, so no recovery can show that they are one chain.
 - **Test:** `final_blocks_before_one_that_is_in_no_source_are_held_and_are_rooted_once_that_has_come`. It replaces a marked run of seed 1261 of that search, whose story changed with the fix of bug 1137.
+  `a_final_block_before_one_that_is_in_no_source_is_rooted` is expected to fail.

@@ -11,3 +11,5 @@
 - **Fix:** A store without an archive measures its disk after each megabyte. Once under 1 GiB is free, it asks for that share, and holds it back only if the disk gives it.
   That does not help a disk that was full at the upgrade, or that another program has filled at a stroke.
 - **Tests:** `just bugs -k 1646`, `a_store_without_an_archive_sets_aside_what_a_file_system_needs_only_if_its_disk_is_low` and `a_disk_that_is_too_full_to_give_that_still_roots_and_takes_a_floor`.
+- **Left:** Segments now go by the store's [room](3643-the-guards-went-by-the-whole-file-system.md), so a folder on a disk that has filled slowly has sealed ones, which move without a new file. One that is all in a single segment needs room made by hand.
+  `a_folder_of_one_segment_whose_disk_has_been_filled_at_a_stroke_is_freed_by_a_new_archive` is expected to fail.

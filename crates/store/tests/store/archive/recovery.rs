@@ -311,16 +311,29 @@ fn a_backup_that_was_given_a_later_start_gets_the_final_blocks_behind_the_gap() 
     assert_eq!(found.reader.root(), Some(blocks[39].info.block));
 }
 
-// The limit that was bug 1564.
-#[test]
-fn final_blocks_before_one_that_is_in_no_source_are_held_and_are_rooted_once_that_has_come() {
+/// The recovery of a folder that starts at the last of these blocks, whose archive has some of the first.
+fn recovered_with_a_gap() -> (Vec<Block>, Rig) {
     let (blocks, mut original) = (history(), Rig::holding(&[]));
     let mut restored = original.restart();
     original.root(&blocks[..30]);
     original.settle();
     let start = vec![Write::Start(vec![blocks[39].info.block])];
     apply(&mut restored.frail.store, &[blocks[39].writes(), start].concat());
-    let mut found = recovered(&restored);
+    (blocks, recovered(&restored))
+}
+
+// Bug 1564.
+#[test]
+#[should_panic(expected = "it is only held")]
+fn a_final_block_before_one_that_is_in_no_source_is_rooted() {
+    let (blocks, found) = recovered_with_a_gap();
+    assert!(found.reader.rooted(Slot(0)).unwrap() == Some(blocks[0].info), "it is only held");
+}
+
+// Bug 1564.
+#[test]
+fn final_blocks_before_one_that_is_in_no_source_are_held_and_are_rooted_once_that_has_come() {
+    let (blocks, mut found) = recovered_with_a_gap();
     let held = found.reader.forks().len();
     assert!(held >= 15 && found.reader.start(Lane(0)) == Some(blocks[39].info));
     found.assert_reads(&blocks[..held]);
@@ -478,9 +491,8 @@ fn a_segment_that_is_put_back_replaces_its_stand_in_in_the_archive() {
     found.restart_on(found.frail.image()).assert_reads(&blocks);
 }
 
-// The limit that was bug 1392.
-#[test]
-fn a_freed_fork_whose_prune_is_lost_reads_as_damaged_until_it_is_pruned_again() {
+/// The recovery of a folder that has pruned this fork, and has lost the record of that.
+fn recovered_without_a_prune() -> (Vec<Block>, Block, Rig) {
     let blocks = history();
     let (mut rig, fork) = (Rig::holding(&blocks[..5]), Block::new(7, Some(&blocks[4]), SET));
     apply(&mut rig.frail.store, &fork.writes());
@@ -488,7 +500,22 @@ fn a_freed_fork_whose_prune_is_lost_reads_as_damaged_until_it_is_pruned_again() 
     apply(&mut rig.frail.store, &[Write::Drop(vec![Dropped::Pruned(fork.info.block)])]);
     let last = rig.reader.locate(blocks[20].info.block).unwrap().remove(0).0;
     let keeps = |file: &Path| file.starts_with("/data/segments") && file <= last.as_path();
-    let mut found = rig.restart_on(recover_with(&rig, &rig.archive, keeps).unwrap());
+    let found = rig.restart_on(recover_with(&rig, &rig.archive, keeps).unwrap());
+    (blocks, fork, found)
+}
+
+// Bug 1392.
+#[test]
+#[should_panic(expected = "it is back")]
+fn a_freed_fork_whose_prune_is_lost_stays_gone() {
+    let (_, fork, found) = recovered_without_a_prune();
+    assert!(matches!(found.read(&fork), Err(Error::NotHeld(_))), "it is back");
+}
+
+// Bug 1392.
+#[test]
+fn a_freed_fork_whose_prune_is_lost_reads_as_damaged_until_it_is_pruned_again() {
+    let (blocks, fork, mut found) = recovered_without_a_prune();
     assert!(matches!(found.read(&fork), Err(Error::Damaged(_))));
     found.assert_reads(&blocks[..20]);
     apply(&mut found.frail.store, &[Write::Drop(vec![Dropped::Pruned(fork.info.block)])]);
@@ -595,4 +622,29 @@ fn an_import_roots_past_a_final_block_whose_bytes_are_lost_in_either_direction()
             found.restart().assert_reads(&blocks[..28]);
         }
     }
+}
+
+/// A folder that has lost the record of its only move, and has been recovered while its archive seemed empty.
+fn recovered_during_a_fault_of_the_archive() -> (Vec<Block>, Rig) {
+    let (blocks, rig) = (history(), Rig::having_moved(&history()));
+    let last = rig.reader.locate(blocks[37].info.block).unwrap().remove(0).0;
+    let keeps = |file: &Path| file.starts_with("/data/segments") && file <= last.as_path();
+    let image = recover_with(&rig, &FrailArchive::new(1), keeps).unwrap();
+    (blocks, rig.restart_on(image))
+}
+
+// Bug 3018.
+#[test]
+#[should_panic(expected = "it counts as lost")]
+fn a_recovery_whose_archive_seems_empty_gives_up_none_of_its_blocks() {
+    let (blocks, found) = recovered_during_a_fault_of_the_archive();
+    assert!(found.read(&blocks[0]).is_ok(), "it counts as lost");
+}
+
+// Bug 3018.
+#[test]
+fn the_next_recovery_finds_the_blocks_of_an_archive_that_had_seemed_empty() {
+    let (blocks, found) = recovered_during_a_fault_of_the_archive();
+    let image = recover_with(&found, &found.archive, |_| true).unwrap();
+    found.restart_on(image).assert_reads(&blocks[..36]);
 }
