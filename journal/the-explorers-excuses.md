@@ -22,3 +22,4 @@ A second reader kept it: it applies only while the archive has no object at all,
 Of 4,002 fresh seeds on `72adb8e6`, half of them with lanes, one failed: 1099554627849. A node completed a fork, joined late after it, and was told to forget its slot. The model wanted `pruned` for that fork.
 But the node cannot know whether a block before its start has lost (D7), and forgetting causes no event for an ancestor either. So the model was wrong. That is **a new excuse,** for a block that is no later than the parent of the subscriber's
 first root, that a call has let the node forget, and that the node has never pruned. A test of the model has each of those three edges.
+That excuse has since gone, with the fix of [bug 3017](bugs/3017-a-forgotten-fork-before-a-late-start.md).

@@ -15,6 +15,13 @@
   Publishing, rooting and forgetting one block over gRPC took a median of 7.4 to 7.8 ms before and 7.4 to 8.7 ms after, in three alternating runs of 100. The folder was in memory, and the later build had debug assertions.
 - **Not enough by itself:** A seal does not cure 3301, since the root's block keeps the sealed segment. Copying the kept blocks forward would, but needs their roots and drops repeated too, and was not built.
   So blocks under 4 kB still free nothing while a kept block shares their segment, which is at most 64 MiB.
-- **What is left:** A burst of final blocks can spend the reserve before the client forgets, in segments that the root and the forks then keep. Sealing a starved segment once it has its full size made that rarer.
-  On the explorer's disks of 1 to 1.6 MB, half of which is reserve, 4 of 400 fresh seeds still stay behind, such as 18691697677247. In 3 more a disk fault stays, and the two that were read had filled with forks during a halt.
-  No run on real processes, with disks of 8 to 18 MB, has shown either. Copying the kept blocks forward should end the first.
+  `forgotten_small_blocks_give_back_their_space_although_the_root_shares_their_segment` is expected to fail.
+
+## The burst that spent the reserve
+
+On the explorer's disks of 1 to 1.6 MB, 8 of the 400 seeds from 18691697677192 on still failed. Five stayed behind, and in three a disk fault stayed during a halt. There were two causes of the first.
+
+- The larger reserve was taken only if a quarter of the free space paid for the *whole* reserve that was still lacking, and not just for what it added. So a new disk of a megabyte never got it.
+- Final blocks that take the reserve come faster than the sweeper seals, and it seals nothing before the first call to forget. So they all shared the root's segment. The writer now seals a starved segment after a root, once it has a quarter of its size.
+
+`a_burst_of_final_blocks_that_has_spent_the_reserve_comes_back_with_the_first_call_to_forget` fails without either fix. While the disk is full, each seal costs a file and a checkpoint.

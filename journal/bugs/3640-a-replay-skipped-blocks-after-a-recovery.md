@@ -8,4 +8,8 @@
 
 **Tests.** `no_replay_passes_over_the_blocks_that_a_node_which_has_forgotten_is_still_to_fill_in`, and `cases/tools/3640_…`.
 
-**Left.** A recovered folder that may forget, and has never done so, still passes for a late joiner until it has filled the gap.
+**The rest.** A recovered folder that had never forgotten still passed for a late joiner, and so did any whose client changed what it was to fill in.
+The recovery now notes where each chain had begun, as `lost_from` in the instructions, and a start's parent from there on counts as gone. Older releases ignore that field, and drop it when they next write the instructions.
+The test is `no_replay_passes_over_the_blocks_that_the_copy_of_a_node_which_had_never_forgotten_lacks`.
+
+**Not chosen.** Counting every node that may forget and is filling in would have failed the replays of true late joiners.

@@ -377,6 +377,7 @@ impl History {
         let start = Some(self.rooted[0].id());
         let fill_from = Some(Slot(0));
         Instructions {
+            lost_from: vec![Slot(3)],
             signing_floor: Some(Slot(u64::MAX)),
             term: Some(kestrel_protocol::Term {
                 number: 2,

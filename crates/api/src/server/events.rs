@@ -41,6 +41,7 @@ pub(super) fn message(timed: TimedEvent) -> Option<proto::Event> {
         Event::Current => Kind::Current(Nothing {}),
         Event::NotCurrent(why) => Kind::NotCurrent(proto::NotCurrent::from(why).into()),
         Event::Voided(block) => Kind::Voided(block.into()),
+        Event::ForgottenBefore(slot) => Kind::ForgottenBefore(slot.0),
         Event::EpochAdded(slot) => Kind::EpochAdded(slot.0),
         Event::DiskFault => Kind::DiskFault(Nothing {}),
         Event::DiskRecovered => Kind::DiskRecovered(Nothing {}),

@@ -74,6 +74,7 @@ fn subject(event: &Event) -> (&'static str, Option<Slot>, Option<BlockRef>) {
         Event::PublishFailed(it, _) => slot("publish_failed", it),
         Event::Voided(it) => block("voided", it),
         Event::UnconfirmedProof(proof) => slot("unconfirmed_proof", &proof.slot()),
+        Event::ForgottenBefore(it) => slot("forgotten_before", it),
         Event::EpochAdded(it) => slot("epoch_added", it),
         Event::Ready => ("ready", None, None),
         Event::NotReady(_) => ("not_ready", None, None),

@@ -17,6 +17,14 @@ impl NodeModel {
             && root.is_some_and(|root| slot < root.slot)
     }
 
+    /// Checks the event that says that this lane's earlier places are forgotten.
+    pub(super) fn check_forgotten_before(&self, ledger: &Ledger, slot: Slot) -> Checked {
+        let is_true =
+            self.may_have_forgotten(Slot(slot.0.saturating_sub(ledger.plan.lanes.count() as u64)));
+        require!(is_true, "says that kept blocks are forgotten", "before {slot}");
+        Ok(())
+    }
+
     /// The first slot that a replay may call missing: that of the start, or the one after its parent if that is forgotten.
     pub(super) fn first_replayed_slot(&self, ledger: &Ledger) -> Slot {
         let gone = self.stored.first.and_then(|first| ledger.parent(first));

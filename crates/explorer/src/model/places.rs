@@ -95,6 +95,7 @@ fn slot_in(event: &mut Event) -> Option<&mut Slot> {
         | Missing(slot)
         | Invalid(slot)
         | EvidenceUnsaved(slot)
+        | ForgottenBefore(slot)
         | PublishFailed(slot, _)
         | Connected(BlockRef { slot, .. })
         | Rooted(BlockRef { slot, .. })

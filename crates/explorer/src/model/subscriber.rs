@@ -21,6 +21,8 @@ pub struct Subscriber {
     first_root: Option<BlockRef>,
     /// The blocks that were reported complete, and were not reported dropped since.
     held: BTreeSet<BlockRef>,
+    /// Those that were still held when their slots were reported forgotten, and were not reported dropped since.
+    forgotten: BTreeSet<BlockRef>,
     judged: BTreeSet<Slot>,
     proofs: BTreeSet<Slot>,
 }
@@ -95,6 +97,7 @@ impl Cursor {
             Event::Pruned(block) => {
                 require!(!ledger.is_final(block), "prunes a finalized block", "{block}");
             }
+            Event::ForgottenBefore(slot) => node.check_forgotten_before(ledger, slot)?,
             Event::Equivocation(ref proof) => node.check_proof(ledger, proof, true)?,
             Event::UnconfirmedProof(ref proof) => node.check_proof(ledger, proof, false)?,
             Event::Missing(slot) if slot >= self.start_slot && slot < node.start_slot(ledger) => {
@@ -122,6 +125,7 @@ impl Subscriber {
     /// Gives up on all before a start that is after its root, but for the proofs.
     pub fn skip_to(&mut self, start: BlockRef) {
         self.held.retain(|block| block.slot >= start.slot);
+        self.forgotten.retain(|block| block.slot >= start.slot);
         self.skip_roots();
     }
 
@@ -140,7 +144,11 @@ impl Subscriber {
             Event::Missing(slot) | Event::Invalid(slot) => _ = self.judged.insert(slot),
             Event::Pruned(block) | Event::Voided(block) => {
                 self.held.remove(&block);
+                self.forgotten.remove(&block);
                 self.judged.insert(block.slot);
+            }
+            Event::ForgottenBefore(slot) => {
+                self.forgotten.extend(self.held.extract_if(.., |it| it.slot < slot))
             }
             Event::Equivocation(ref proof) | Event::UnconfirmedProof(ref proof) => {
                 _ = self.proofs.insert(proof.slot())
@@ -182,19 +190,17 @@ impl Subscriber {
         if stored.is_log_ruined {
             return Ok(());
         }
-        // A node cannot tell whether a block before its late start has lost, so it forgets one as it does an ancestor (D7, D11).
-        let is_forgotten_unjudged = |block: BlockRef| {
-            ledger.parent(first).is_some_and(|parent| block.slot <= parent.slot)
-                && node.may_have_forgotten(block.slot)
-                && !stored.pruned.contains(&block)
-        };
         let is_gone = |block: &&BlockRef| {
             !ledger.is_final(**block)
-                && !is_forgotten_unjudged(**block)
                 && !stored.forks.contains(block)
                 && !stored.damaged_slots.contains(&block.slot)
         };
-        let untold = self.held.iter().find(is_gone);
+        // A block that the node knew to have lost must be told as such, even if its slot is forgotten too.
+        let has_lost = |block: &&BlockRef| {
+            stored.pruned.contains(block)
+                || ledger.parent(first).is_none_or(|parent| block.slot > parent.slot)
+        };
+        let untold = self.held.iter().chain(self.forgotten.iter().filter(has_lost)).find(is_gone);
         require!(untold.is_none(), "a subscriber misses a dropped block", "{}", untold.unwrap());
         let untold =
             self.proofs.difference(&stored.proofs).find(|it| !stored.damaged_proofs.contains(it));

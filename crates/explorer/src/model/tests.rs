@@ -89,8 +89,8 @@ fn a_block_may_be_pruned_only_for_a_root_that_the_node_has_had() {
 }
 
 #[test]
-fn a_fork_may_go_untold_only_if_it_was_before_a_late_start_and_is_forgotten_without_a_prune() {
-    let agrees = |fork_slot, forgotten_before, is_pruned: bool| {
+fn a_fork_needs_a_prune_unless_it_was_before_a_late_start_and_is_told_as_forgotten() {
+    let agrees = |fork_slot, told_before: Option<u64>, is_pruned: bool| {
         let (mut ledger, mut model, chain) = scene();
         let fork = ledger.make(0, Slot(fork_slot), Some(chain[0]), "a fork".into()).block;
         let mut subscriber = Subscriber::default();
@@ -104,10 +104,13 @@ fn a_fork_may_go_untold_only_if_it_was_before_a_late_start_and_is_forgotten_with
             assert!(subscriber.learn(&ledger, &event).is_ok());
         }
         (model.stored.first, model.stored.root) = (Some(chain[2]), Some(chain[3]));
-        model.stored.forgets_asked.push(Slot(forgotten_before));
+        model.stored.forgets_asked.push(Slot(4));
+        if let Some(slot) = told_before {
+            assert!(subscriber.learn(&ledger, &Event::ForgottenBefore(Slot(slot))).is_ok());
+        }
         model.stored.pruned.extend(is_pruned.then_some(fork));
         subscriber.check_agrees(&model, &ledger).is_ok()
     };
-    assert!(agrees(1, 4, false));
-    assert!(!agrees(1, 1, false) && !agrees(1, 4, true) && !agrees(3, 4, false));
+    assert!(agrees(1, Some(4), false) && !agrees(1, None, false));
+    assert!(!agrees(1, Some(1), false) && !agrees(1, Some(4), true) && !agrees(3, Some(4), false));
 }

@@ -66,6 +66,38 @@ fn a_node_that_misses_more_than_its_limit_while_its_archive_is_down_keeps_up_too
     assert_eq!(net.root_of(TROUBLED), net.tip, "{}", net.describe());
 }
 
+// Bug 2840.
+#[test]
+fn catching_up_on_a_full_disk_leaves_no_witnesses_of_rooted_blocks_in_the_index() {
+    let mut net = Net::new(ScheduleKind::Clock);
+    net.disk().machine().capacity = Some(100 * BLOCK_BYTES);
+    net.restart();
+    let mut chain = Vec::new();
+    let mut grow = |net: &mut Net, rounds| {
+        for _ in 0..rounds {
+            for _ in 0..30 {
+                net.block_bytes = net.slot.0 as usize * 1_037_389 % BLOCK_BYTES;
+                net.grow(1, false);
+                chain.extend(net.tip);
+            }
+            net.name_root(net.tip.unwrap());
+        }
+    };
+    grow(&mut net, 4);
+    net.archive.shelf().fault = Some(ArchiveFault::Down);
+    grow(&mut net, 40);
+    net.archive.shelf().fault = None;
+    grow(&mut net, 10);
+    net.wait(60);
+    assert_eq!(net.root_of(TROUBLED), net.tip, "{}", net.describe());
+    let mut reader = net.processes[TROUBLED].node.reader();
+    let mut has_witness =
+        |it: &&BlockRef| !kestrel_protocol::StoreReader::witnesses(&mut reader, it.slot).is_empty();
+    let witnessed = Vec::from_iter(chain.iter().filter(|it| has_witness(it)).map(|it| it.slot.0));
+    let index = net.disk().machine().image.bytes_under(Path::new("/data/index"));
+    assert!(index < 400 * chain.len(), "{index} bytes, with the witnesses of {witnessed:?}");
+}
+
 /// The troubled node has the guide's least limit. It fills that, loses its archive, and is away for some slots.
 fn back_without_its_archive(schedule: ScheduleKind, away: u64) -> Net {
     let mut net = Net::new(schedule);
@@ -649,8 +681,11 @@ fn a_store_opens_with_a_bad_sector_in_a_set_or_in_one_of_two_copies() {
     let image = net.disk().machine().image.clone();
     let copies = ["identity", "head", "checkpoint"].map(|it| (Path::new("/data").join(it), 0));
     let refusals = copies.into_iter().chain([(fork, place.end - 1)]).filter_map(|bad| {
-        let disk =
-            BadSector { disk: FrailDisk::new(image.clone()), bad: Arc::new(Some(bad).into()) };
+        let disk = BadSector {
+            disk: FrailDisk::new(image.clone()),
+            bad: Arc::new(Some(bad).into()),
+            shared_bytes: 0,
+        };
         let opened = Store::open_on(Arc::new(disk), Path::new("/data"), net.cluster.id());
         opened.err().map(|error| error.to_string())
     });
@@ -671,6 +706,8 @@ impl kestrel_node::Hook for PlantsRivals {
 struct BadSector {
     disk: FrailDisk,
     bad: Arc<Mutex<Option<(PathBuf, u64)>>>,
+    /// What other programs' files take, beyond the capacity of `disk`.
+    shared_bytes: u64,
 }
 
 impl BadSector {
@@ -690,7 +727,8 @@ impl Disk for BadSector {
     }
 
     fn space(&self, dir: &Path) -> Option<Space> {
-        self.disk.space(dir)
+        let space = self.disk.space(dir)?;
+        Some(Space { total_bytes: space.total_bytes + self.shared_bytes, ..space })
     }
 
     fn list(&self, dir: &Path) -> io::Result<Vec<String>> {
@@ -828,7 +866,11 @@ impl Net {
         let disks: [FrailDisk; NODES] = Default::default();
         let mut net = Self {
             cluster: Cluster::new(file).unwrap(),
-            sectors: BadSector { disk: disks[TROUBLED].clone(), bad: Arc::default() },
+            sectors: BadSector {
+                disk: disks[TROUBLED].clone(),
+                bad: Arc::default(),
+                shared_bytes: 0,
+            },
             disks,
             archive: FrailArchive::new(1),
             processes: Vec::new(),

@@ -20,6 +20,8 @@ const PATIENCE: Duration = ms(5000);
 pub struct Orphans {
     /// What they may take; `None` while the store can make room. With 0, not even a named root vouches for one.
     pub most_bytes: Option<u64>,
+    /// What the blocks that are fetched at once on the way to a root may take, if the store bounds that. They come in any order.
+    pub room_ahead: Option<u64>,
     /// The slots of the blocks that the latest round has wanted whole. The steps of a round bound it.
     pub wanted: BTreeSet<Slot>,
     /// The slots in memory of which a set has been kept from the store. Their waves will not bring it again.

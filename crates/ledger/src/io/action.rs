@@ -101,6 +101,10 @@ pub enum Event {
     /// A late epoch or opening shows that the slot's leader did not sign this block, and it is gone
     /// from memory and disk. Its descendants stay, but are no longer connected.
     Voided(BlockRef),
+    /// The lane's blocks before this slot are forgotten, and those of them that have been neither rooted nor pruned never
+    /// will be. They were before a late start, so the node could not tell whether they had lost. A live event comes only if
+    /// there were such blocks, and a replay has one whenever the lane has forgotten any.
+    ForgottenBefore(Slot),
     /// The epoch that starts at this slot is on disk and in force.
     EpochAdded(Slot),
     /// Writes have begun to fail, or hang. The node goes on relaying, and reports no block as complete that

@@ -21,6 +21,10 @@ pub struct Instructions {
     pub configured_starts: Vec<BlockRef>,
     /// The slot back to which the rooted chain is to be filled in.
     pub fill_from: Option<Slot>,
+    /// The places at which chains had begun before a recovery began them after a gap: at most one for each lane. The
+    /// final blocks from there to such a chain's start are lost, and are not those that a late joiner never had.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub lost_from: Vec<Slot>,
     /// The digest of the validator file's leaders at the last start, by which the next refuses a changed file (I8).
     pub file_digest: Option<u64>,
     /// The latest takeover that the node knows of.

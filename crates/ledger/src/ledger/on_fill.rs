@@ -53,9 +53,15 @@ impl Ledger {
         }
     }
 
-    /// Whether the node is to fill in the block of this place.
-    pub fn is_to_fill(&self, link: &Link, slot: Slot) -> bool {
-        slot >= self.first_to_fill(link)
+    /// Whether the final block of this place, which is before the start, has been forgotten or lost. If not, the node has
+    /// joined after it.
+    pub fn is_gone(&self, link: &Link, slot: Slot) -> bool {
+        let (lanes, lane) = (link.env.lanes(), link.env.lanes().lane_of(slot));
+        let mut lost_from = self.records.instructions.lost_from.iter();
+        self.has_forgotten(slot)
+            || lost_from.any(|&it| lanes.lane_of(it) == lane && it <= slot)
+            // A replay cannot begin later than a slot that the client has chosen to keep.
+            || self.has_forgotten(lanes.place(Slot(0), lane)) && slot >= self.first_to_fill(link)
     }
 
     /// The first place that the client wants filled in, and that not every lane has forgotten.
@@ -76,7 +82,7 @@ impl Ledger {
         let assembly = &broadcast.ingest.assembly;
         for &parent in &parents {
             let (mut next, mut window) =
-                (Some(parent), Window::new(env, &broadcast.fetcher, parents.len()));
+                (Some(parent), Window::new(env, &broadcast.fetcher, parents.len(), None));
             while let Some(block) = next.filter(is_asked) {
                 let held = self.forks.held_before_start(block);
                 if held.is_none() && self.wants.add(block, Reason::Fill) {

@@ -2,9 +2,10 @@
 
 use kestrel_broadcast::Broadcast;
 use kestrel_link::Link;
-use kestrel_shred::{BlockInfo, Slot};
+use kestrel_shred::{BlockInfo, Lane, Slot};
 
 use crate::chain::forgetting::ForgetCall;
+use crate::io::action::Event;
 use crate::io::errors::ForgetError;
 use crate::io::query::{Lookup, Query};
 use crate::ledger::Ledger;
@@ -38,9 +39,21 @@ impl Ledger {
         self.forks[slot].has_forgotten(slot)
     }
 
+    /// The first place of `lane` that is kept, if the lane has forgotten any.
+    pub fn first_kept(&self, lane: Lane) -> Option<Slot> {
+        let lanes = self.forks.lanes();
+        let slot = lanes.slot_of(self.forks[lane].kept_from());
+        (slot > Slot(0)).then(|| lanes.place(slot, lane))
+    }
+
     /// Follows the store, and asks it where the chains now begin, which may be further back than memory reaches.
     pub(super) fn forgot(&mut self, broadcast: &mut Broadcast, before: Slot) {
-        self.forks.values_mut().for_each(|lane| lane.forget_before(before));
+        for lane in self.forks.lanes().iter() {
+            let had_unjudged = self.forks[lane].forget_before(before);
+            if let Some(first) = self.first_kept(lane).filter(|_| had_unjudged) {
+                self.out.emit(Event::ForgottenBefore(first));
+            }
+        }
         let wanted = self.wants.iter().map(|(block, _)| block);
         let unwanted = Vec::from_iter(wanted.filter(|it| self.has_forgotten(it.slot)));
         unwanted.iter().for_each(|&block| _ = self.wants.remove(block));

@@ -56,6 +56,11 @@ impl Ledger {
         broadcast.fetcher.schedule_round(link.env.now);
     }
 
+    /// Bounds what the blocks that are fetched at once on the way to a root may take on the disk (D8).
+    pub fn limit_fetching_ahead(&mut self, bytes: u64) {
+        self.orphans.room_ahead = Some(bytes);
+    }
+
     /// Stores the whole blocks of `slot` that have had to wait.
     fn store_blocks(&mut self, link: &Link, broadcast: &mut Broadcast, slot: Slot) {
         for info in Vec::from_iter(broadcast.ingest.assembly.unclaimed(slot)) {

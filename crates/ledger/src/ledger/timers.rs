@@ -146,6 +146,7 @@ impl Ledger {
             first_to_fill: self.first_to_fill(link),
             awaits_start: self.awaits_start(),
             room,
+            room_ahead: self.orphans.room_ahead,
             bulk_rule: &bulk_rule,
         };
         let plan = planner.plan(

@@ -57,6 +57,8 @@ pub struct Planner<'a> {
     /// Whether the client has yet to say where the chain starts, so that only what it names is fetched by id.
     pub awaits_start: bool,
     pub room: Room,
+    /// See [`Orphans::room_ahead`].
+    pub room_ahead: Option<u64>,
     pub bulk_rule: &'a BulkRule,
 }
 
@@ -258,7 +260,7 @@ impl Planner<'_> {
         }));
         let shares = frontiers.iter().filter(|it| !it.to_fetch.is_empty()).count().max(1);
         let fills_window = |frontier: &Frontier| {
-            let mut window = Window::new(self.env, self.fetcher, shares);
+            let mut window = Window::new(self.env, self.fetcher, shares, self.room_ahead);
             !frontier.to_fetch.iter().all(|&(.., bytes)| window.has_room_after(bytes))
         };
         let far_behind = self.env.lanes().iter().zip(&frontiers).filter(|it| fills_window(it.1));
@@ -297,7 +299,7 @@ impl Planner<'_> {
                 headers_from: known.map_or(self.oldest_lacking_slot(block), |it| it.slot.next()),
                 ..self.want(block, Trust::Final, since)
             }));
-        let mut window = Window::new(self.env, self.fetcher, shares);
+        let mut window = Window::new(self.env, self.fetcher, shares, self.room_ahead);
         for (block, since, bytes) in frontier.to_fetch {
             let mut want = self.want(block, Trust::Final, since);
             want.with_shreds |= Some(block) == next && self.room == Room::Reserve;

@@ -88,6 +88,7 @@ pub(crate) fn place_of(event: &Event) -> Option<Slot> {
         | Event::Missing(slot)
         | Event::Invalid(slot)
         | Event::EvidenceUnsaved(slot)
+        | Event::ForgottenBefore(slot)
         | Event::PublishFailed(slot, _) => Some(slot),
         Event::Complete { info: BlockInfo { block, .. }, .. }
         | Event::Verified(BlockInfo { block, .. })
@@ -184,7 +185,8 @@ impl InSlots for Event {
             Self::SetAvailable { slot, .. }
             | Self::Missing(slot)
             | Self::Invalid(slot)
-            | Self::EvidenceUnsaved(slot) => slot.renumber(lanes),
+            | Self::EvidenceUnsaved(slot)
+            | Self::ForgottenBefore(slot) => slot.renumber(lanes),
             Self::Connected(block)
             | Self::Rooted(block)
             | Self::RootRefused(block)

@@ -23,6 +23,8 @@ pub(crate) enum DiskResult {
     DamagedProof(Slot, PublicKey),
     /// What the blocks that do not connect may take from now on; `None` while the archive makes room.
     RoomForOrphans(Option<u64>),
+    /// What the blocks that are fetched at once may take from now on.
+    RoomAhead(u64),
     /// A thread has ended, perhaps by a panic. The node cannot go on without it.
     ThreadEnded,
 }

@@ -79,6 +79,9 @@ pub(crate) fn write(store: &mut Store, writes: Vec<Write>, reporter: &Reporter) 
     let took = started.elapsed();
     let is_only_sets = writes.iter().all(|write| write.set().is_some());
     reporter.report(DiskResult::Written { writes, results, took });
+    if !is_only_sets && let Some(bytes) = store.take_room_ahead() {
+        reporter.report(DiskResult::RoomAhead(bytes));
+    }
     if !is_only_sets && let Some(is_crowded) = store.take_crowding() {
         reporter.report(DiskResult::RoomForOrphans(is_crowded.then_some(0)));
     }

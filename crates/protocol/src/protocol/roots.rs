@@ -90,9 +90,15 @@ impl Protocol {
         self.take_outputs();
     }
 
-    /// Whether the node is to fill in the block of this place.
-    pub fn is_to_fill(&self, slot: Slot) -> bool {
-        self.ledger.is_to_fill(&self.link, slot)
+    /// Whether the final block of this place, which is before the start, has been forgotten or lost. If not, the node has
+    /// joined after it.
+    pub fn is_gone(&self, slot: Slot) -> bool {
+        self.ledger.is_gone(&self.link, slot)
+    }
+
+    /// The first place of `lane` that is kept, if the lane has forgotten any.
+    pub fn first_kept(&self, lane: Lane) -> Option<Slot> {
+        self.ledger.first_kept(lane)
     }
 
     /// Has a node without a root fetch no old block unasked, until it is given a start or a root, or told that there is none.

@@ -42,6 +42,11 @@ impl Protocol {
         self.ledger.limit_orphans(&self.link, &mut self.broadcast, bytes);
     }
 
+    /// Says how many bytes the store has for the blocks that are fetched at once on the way to a root, which come in any order.
+    pub fn limit_fetching_ahead(&mut self, bytes: u64) {
+        self.ledger.limit_fetching_ahead(bytes);
+    }
+
     /// Handles the result of an [`Action::Write`](crate::Action::Write).
     pub fn handle_write_result(
         &mut self,

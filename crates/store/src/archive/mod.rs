@@ -12,5 +12,5 @@ pub mod object;
 mod packing;
 pub mod reading;
 pub mod serving;
-mod tally;
+pub(crate) mod tally;
 mod upload;

@@ -171,8 +171,11 @@ impl Merger {
             let first =
                 ends.start.map(|it| it.block).or(told.copied().filter(|_| ends.root.is_none()));
             let first = lanes.slot_of(first.map_or(Slot(0), |it| it.slot));
-            let fill_from = &mut Arc::make_mut(&mut state.instructions).fill_from;
+            let Instructions { fill_from, lost_from, .. } = Arc::make_mut(&mut state.instructions);
             *fill_from = Some(fill_from.map_or(first, |it| it.min(first)));
+            let earlier = lost_from.extract_if(.., |it| lanes.lane_of(*it) == lane);
+            let first = earlier.fold(lanes.place(first, lane), Slot::min);
+            lost_from.push(first);
             drop(state);
             self.start(row.earliest)?;
             has_gap = true;

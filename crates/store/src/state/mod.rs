@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kestrel_protocol::{Dropped, Instructions, LedSlots};
+use kestrel_protocol::{BlockInfo, Dropped, Instructions, LedSlots};
 use kestrel_shred::{BlockId, BlockRef, Lane, Lanes, PerLane, PublicKey, SetId, Slot};
 
 use crate::archive::object::Note;
@@ -22,6 +22,9 @@ use crate::state::index::Index;
 /// The most witnesses and notes that a checkpoint carries. They are those of undecided slots, which a
 /// root will mostly make needless, while a run would keep them for ever.
 const CARRIED_ENTRIES: usize = 16_384;
+
+/// As many as the witnesses that a node keeps waiting for a full disk.
+const LATELY_ROOTED_SETS: usize = 8192;
 
 /// More than a checkpoint takes for a lane's ends, a fork or a run; for a dropped block or a set of a fork; and for
 /// any other item.
@@ -49,6 +52,8 @@ pub struct State {
     pub archived: Archived,
     /// The earliest block that has been rooted or mended in the folder since the archiver last cleared this.
     pub earliest_linked: Option<Slot>,
+    /// The sets of the latest rooted blocks, oldest first, but for each block's last. Their witnesses may come late.
+    pub lately_rooted_sets: VecDeque<SetId>,
     /// The segments that any recovery has found absent or incomplete.
     pub lost: BTreeSet<u32>,
     pub forgotten: Forgotten,
@@ -149,6 +154,19 @@ impl State {
         self.forks.range(first..=last).map(|(_, fork)| fork.link)
     }
 
+    /// The forks above the roots that do not connect to them.
+    pub fn orphans(&self) -> impl Iterator<Item = BlockInfo> {
+        let mut connected = BTreeSet::new();
+        // A parent comes before its children.
+        self.forks.values().map(|fork| fork.link.info).filter(move |info| {
+            let root = self.ends[info.block.slot].root;
+            let connects =
+                info.parent == root || info.parent.is_some_and(|it| connected.contains(&it));
+            connected.extend(connects.then_some(info.block));
+            !connects && root.is_none_or(|root| root.slot < info.block.slot)
+        })
+    }
+
     /// Whether a segment is in the folder, unless it has been lost.
     pub fn is_local(&self, segment: u32) -> bool {
         segment >= self.archived.before && !self.forgotten.has_segment(segment)
@@ -218,7 +236,7 @@ impl State {
         self.unclaimed.extend(fork.into_iter().flat_map(|fork| fork.extents));
     }
 
-    fn root(&mut self, block: BlockRef, join: fn(&mut Ends, kestrel_protocol::BlockInfo)) {
+    fn root(&mut self, block: BlockRef, join: fn(&mut Ends, BlockInfo)) {
         if let Some(fork) = self.take_fork(block) {
             join(&mut self.ends[block.slot], fork.link.info);
             self.dropped.retain(|(_, what)| what.block() != Some(block));
@@ -232,6 +250,12 @@ impl State {
         self.index.insert(key, value);
         self.index.forget(Table::Evidence, key.slot, |it| rooted.sets.contains(&SetId(it.id)));
         self.index.forget(Table::Notes, key.slot, |_| true);
+        for &id in rooted.sets.iter().rev().skip(1) {
+            if self.lately_rooted_sets.len() == LATELY_ROOTED_SETS {
+                self.lately_rooted_sets.pop_front();
+            }
+            self.lately_rooted_sets.push_back(id);
+        }
         if rooted.link.frame.segment >= self.archived.before {
             self.note_local_block(key.slot);
         }

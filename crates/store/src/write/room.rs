@@ -17,7 +17,7 @@ const SMALL_COMMIT: u64 = 2 * PAGE as u64;
 /// So many forks can be rooted or pruned one by one on a full disk. Any more must share commits.
 const FORKS_ONE_BY_ONE: u64 = 1024;
 
-/// Their commits get at most this share of the disk. A node that is behind holds hundreds of forks
+/// Their commits get at most this share of the room. A node that is behind holds hundreds of forks
 /// which it cannot root yet, and needs the space to catch up with them.
 const FORKS_SHARE: u64 = 16;
 
@@ -40,7 +40,7 @@ pub const FOR_ARCHIVING: u64 = FREEING_COMMITS / 2 * SMALL_COMMIT;
 /// What a store that may forget sets aside besides. A client may need several calls to find out how much must go.
 pub const FOR_FORGETTING: u64 = 32 * SMALL_COMMIT;
 
-/// It also has a segment's share of the disk for the next finalized blocks, within these bounds.
+/// It also has a segment's share of the room for the next finalized blocks, within these bounds.
 const KEPT_BLOCKS_BYTES: [u64; 2] = [16 * SMALL_COMMIT, 16 << 20];
 
 /// XFS makes no file unless some hundred kilobytes are free. So the upkeep also has this share of the disk, up to so many bytes.
@@ -72,6 +72,8 @@ pub struct Reserve {
     most_fork_bytes: u64,
     /// The size of the whole disk, or 0 if that is not known.
     pub disk_bytes: u64,
+    /// The same for the store's room on it.
+    pub room_bytes: u64,
     /// The room that was left when nothing came back of a loan to the file system. None of it is upkeep.
     pub left_by_lost_loan: u64,
     /// [`FOR_FORGETTING`] or 0.
@@ -98,7 +100,7 @@ impl Reserve {
 
     /// The part that no seal or checkpoint gets, since another program may take whatever the file system is given back.
     pub fn never_lent(&self, state: &State) -> u64 {
-        let most = self.share_of_disk(NEVER_LENT_SHARE);
+        let most = share(self.disk_bytes, NEVER_LENT_SHARE);
         let wanted = FOR_ARCHIVING + self.for_forks(state);
         wanted.min(most).max(FOR_ARCHIVING).next_multiple_of(PAGE as u64)
     }
@@ -124,21 +126,22 @@ impl Reserve {
     /// of as many new blocks as the client keeps must fit beside them.
     fn for_kept_blocks(&self) -> u64 {
         let [least, most] = KEPT_BLOCKS_BYTES;
-        if self.for_forgetting == 0 || self.disk_bytes == 0 {
+        if self.for_forgetting == 0 || self.room_bytes == 0 {
             0
         } else {
-            (self.disk_bytes / SEGMENT_SHARE).clamp(least, most)
+            (self.room_bytes / SEGMENT_SHARE).clamp(least, most)
         }
     }
 
     /// What it takes to root or prune the forks.
     fn for_forks(&self, state: &State) -> u64 {
         let forks = state.forks.len() as u64;
-        let commits = FORKS_ONE_BY_ONE.min(self.share_of_disk(FORKS_SHARE) / SMALL_COMMIT);
+        let commits = FORKS_ONE_BY_ONE.min(share(self.room_bytes, FORKS_SHARE) / SMALL_COMMIT);
         forks.min(commits) * SMALL_COMMIT + forks * FORK_RECORDS
     }
+}
 
-    fn share_of_disk(&self, share: u64) -> u64 {
-        if self.disk_bytes == 0 { u64::MAX } else { self.disk_bytes / share }
-    }
+/// A share of a size that is 0 if it is not known.
+fn share(bytes: u64, share: u64) -> u64 {
+    if bytes == 0 { u64::MAX } else { bytes / share }
 }

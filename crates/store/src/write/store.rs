@@ -37,6 +37,8 @@ pub struct Store {
     torn_end: Option<(PathBuf, u64)>,
     /// What [`Self::take_crowding`] has last said.
     is_crowded: bool,
+    /// The same for [`Self::take_room_ahead`].
+    room_ahead: Option<u64>,
 }
 
 /// Lets another thread change the folder for as long as its store is open.
@@ -141,6 +143,7 @@ impl Store {
                 is_new,
                 torn_end,
                 is_crowded: false,
+                room_ahead: None,
             },
             recovered,
         ))
@@ -182,17 +185,28 @@ impl Store {
 
     /// Whether what is above the root crowds the disk of a store that may forget, if that has changed since the last call.
     /// Forgetting cannot free it, so blocks that do not connect should then be left to the peers. It does so once the
-    /// witnesses have their share, or the forks take as much as is free. With an archive, ask the archiver.
+    /// witnesses or such blocks have their share, or the forks take as much as is free. With an archive, ask the archiver.
     pub fn take_crowding(&mut self) -> Option<bool> {
         let (shared, writer) = (&self.reader.shared, self.writer.lock());
         writer.log.may_forget().then_some(())?;
         let state = shared.state.lock();
         let taken = state.fork_bytes + state.forks.len() as u64 * COMMITS_OF_A_BLOCK;
+        let has_orphans =
+            writer.log.fullness.lock().have_orphans_their_share(&state, COMMITS_OF_A_BLOCK);
         drop(state);
         let space = (taken > 0).then(|| shared.folder.disk.space(&shared.folder.path)).flatten();
-        let is_crowded =
-            !writer.log.admits_witness() || space.is_some_and(|it| it.free_bytes <= taken);
+        let is_crowded = has_orphans
+            || !writer.log.admits_witness()
+            || space.is_some_and(|it| it.free_bytes <= taken);
         (std::mem::replace(&mut self.is_crowded, is_crowded) != is_crowded).then_some(is_crowded)
+    }
+
+    /// What the blocks that are fetched at once may take of the disk of a store that may forget, if that has changed since the
+    /// last call. Forgetting cannot free one that has come before its parent.
+    pub fn take_room_ahead(&mut self) -> Option<u64> {
+        let writer = self.writer.lock();
+        let bytes = writer.log.fullness.lock().for_orphans().filter(|_| writer.log.may_forget())?;
+        (self.room_ahead.replace(bytes) != Some(bytes)).then_some(bytes)
     }
 
     /// Has a second thread write the frames of large batches while the next are filled. It starts with the first such frame.

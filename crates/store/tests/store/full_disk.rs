@@ -209,3 +209,42 @@ fn a_disk_that_is_too_full_to_give_that_still_roots_and_takes_a_floor() {
         apply(&mut store, &[Write::Instructions(floor), root(&blocks[199..])]);
     }
 }
+
+// Bug 3300.
+#[test]
+fn a_burst_of_final_blocks_that_has_spent_the_reserve_comes_back_with_the_first_call_to_forget() {
+    for (capacity, len) in
+        (10..16).chain([30, 80]).flat_map(|it| [100, 3000, 9000].map(|len| (it * 100_000, len)))
+    {
+        let (mut frail, blocks) = (Frail::new(), chain(0..100, None, len));
+        frail.disk.machine().capacity = Some(capacity);
+        frail.store.expect_forgetting();
+        frail.store.keep_reserve(len);
+        let mut takes = |writes: Vec<Write>| frail.store.apply(&writes).pop().unwrap().is_ok();
+        // No segment that has one of these can go.
+        assert!(!chain(1000..3000, None, len).iter().all(|it| takes(it.writes())));
+        let burst =
+            blocks.iter().take_while(|it| takes(it.final_writes()) && takes(vec![root([*it])]));
+        let rooted = burst.count();
+        assert!((1..80).contains(&rooted), "{rooted}");
+        for block in &blocks[rooted..] {
+            let is_rooted = (0..5).any(|_| {
+                takes(vec![Write::Forget(block.info.block.slot)]);
+                takes(block.final_writes()) && takes(vec![root([block])])
+            });
+            assert!(is_rooted, "{capacity}, {len}: after {rooted}, stuck at {}", block.info.block);
+        }
+    }
+}
+
+// Bug 3301.
+#[test]
+#[should_panic(expected = "no space has come back")]
+fn forgotten_small_blocks_give_back_their_space_although_the_root_shares_their_segment() {
+    let (mut frail, blocks) = (Frail::new(), chain(0..200, None, 2000));
+    frail.store.set_segment_bytes(64 << 20);
+    blocks.chunks(1).for_each(|block| store_rooted(&mut frail.store, block));
+    let before = used(&frail);
+    apply(&mut frail.store, &[Write::Forget(Slot(199))]);
+    assert!(used(&frail) < before * 3 / 4, "no space has come back");
+}

@@ -1,6 +1,7 @@
 //! Nodes that forget their history (D11).
 
 use kestrel_node::{Event, ForgetError, Subscription};
+use kestrel_store::Recovery;
 
 use super::*;
 
@@ -205,6 +206,68 @@ fn no_replay_passes_over_the_blocks_that_a_node_which_has_forgotten_is_still_to_
     assert_eq!(net.call(from_zero.next()).err(), Some(Error::BeforeStart { slot: Slot(0), start }));
 }
 
+// Bug 3640.
+#[test]
+fn no_replay_passes_over_the_blocks_that_the_copy_of_a_node_which_had_never_forgotten_lacks() {
+    let mut net = with_small_disk(100, BLOCK_BYTES);
+    let chain = grow(&mut net, 30);
+    net.is_cut_off = true;
+    net.processes.pop();
+    net.disk().machine().image.lose(Path::new("/data/segments/0000000001"));
+    net.disk().machine().image.lose(Path::new("/data/checkpoint"));
+    let runs = net.disk().list(Path::new("/data/index")).unwrap();
+    runs.iter().for_each(|it| net.disk().machine().image.lose(&Path::new("/data/index").join(it)));
+    let mut recovery = Recovery::open(Arc::new(net.disk().clone()), Path::new("/data")).unwrap();
+    recovery.expect_forgetting();
+    recovery.run(|_, _| ()).unwrap();
+    net.processes.push(net.start(TROUBLED));
+    for _ in 0..2 {
+        let node = net.handles().remove(TROUBLED);
+        let start = net.call(node.status()).unwrap().start.unwrap();
+        let gap = Some(Error::BeforeStart { slot: Slot(0), start });
+        let mut from_zero = net.call(node.subscribe(Some(Slot(0)))).unwrap();
+        assert_eq!(net.call(from_zero.next()).err(), gap);
+        // The client's own wishes do not make the node one that has joined late.
+        net.call(node.fill_from(start.slot)).unwrap();
+        net.restart();
+    }
+    let node = net.handles().remove(TROUBLED);
+    net.is_cut_off = false;
+    net.call(node.fill_from(Slot(0))).unwrap();
+    net.wait(20);
+    let events = net.call(node.subscribe(Some(Slot(0)))).unwrap();
+    let told = verdicts(&mut net, events, chain[29]).unwrap();
+    assert!(chain.iter().all(|&it| told.contains(&Event::Rooted(it))), "{told:?}");
+}
+
+// Bug 3017.
+#[test]
+fn a_subscriber_hears_that_the_blocks_before_a_late_start_are_forgotten_even_if_it_was_away() {
+    let mut net = Net::with_blocks_of(ScheduleKind::Consensus, 100);
+    (net.limit_bytes, net.may_forget) = (None, true);
+    net.restart();
+    let node = net.handles().remove(TROUBLED);
+    let mut live = net.call(node.subscribe(None)).unwrap();
+    net.grow(1, false);
+    let early = net.tip.unwrap();
+    net.is_cut_off = true;
+    net.grow(2, false);
+    let start = net.tip.unwrap();
+    net.call(node.start_from(start)).unwrap();
+    net.is_cut_off = false;
+    net.wait(5);
+    net.call(node.block_by_id(early.id)).unwrap();
+    net.call(node.forget_before(start.slot)).unwrap();
+    net.restart();
+    let node = net.handles().remove(TROUBLED);
+    let mut resumed = net.call(node.subscribe(Some(start.slot))).unwrap();
+    for events in [&mut live, &mut resumed] {
+        let told = std::iter::from_fn(|| Some(net.call(events.next()).unwrap().event));
+        let mut told = told.take_while(|it| *it != Event::ForgottenBefore(start.slot));
+        assert!(told.all(|it| it != Event::Pruned(early)), "it is final");
+    }
+}
+
 // Bug 3014.
 #[test]
 fn the_empty_slots_between_the_last_forgotten_block_and_the_start_are_replayed_as_missing() {
@@ -274,6 +337,62 @@ fn blocks_that_do_not_connect_leave_half_of_a_disk_that_forgets() {
     assert!(net.local_bytes() < 55 * BLOCK_BYTES, "{}", net.describe());
 }
 
+// Bug 3642.
+#[test]
+fn blocks_that_do_not_connect_leave_the_room_that_an_engine_needs_to_reach_its_next_snapshot() {
+    catch_up_with_snapshots_every(55);
+}
+
+// Bug 3642.
+#[test]
+#[should_panic(expected = "it stays behind")]
+fn an_engine_whose_snapshots_need_nine_tenths_of_the_disk_catches_up_too() {
+    catch_up_with_snapshots_every(72);
+}
+
+/// With their records and the reserve, about 80 blocks fit the disk.
+fn catch_up_with_snapshots_every(period: usize) {
+    let mut net = with_small_disk(120, BLOCK_BYTES);
+    let mut chain = Vec::new();
+    let forget_to_snapshot = |net: &mut Net, chain: &[BlockRef]| {
+        let (node, root) = (net.handles().remove(TROUBLED), net.root_of(TROUBLED));
+        _ = net.call(node.set_root(net.tip.unwrap()));
+        let snapshot = chain.iter().step_by(period).rfind(|&&it| Some(it) <= root).unwrap();
+        _ = net.call(node.forget_before(snapshot.slot));
+    };
+    for _ in 0..period + 3 {
+        chain.extend(grow(&mut net, 1));
+        forget_to_snapshot(&mut net, &chain);
+    }
+    assert_eq!(net.root_calls.0, 0, "the disk is too small even without an outage");
+    net.is_cut_off = true;
+    chain.extend(grow(&mut net, 3 * period as u64));
+    net.is_cut_off = false;
+    net.restart();
+    // New blocks come before its engine has named a root.
+    chain.extend((0..60).map(|_| {
+        net.grow(1, false);
+        net.tip.unwrap()
+    }));
+    for _ in 0..60 {
+        forget_to_snapshot(&mut net, &chain);
+        net.wait(1);
+    }
+    assert_eq!(net.root_of(TROUBLED), net.tip, "it stays behind: {}", net.describe());
+}
+
+// Bug 3643.
+#[test]
+fn a_disk_that_is_shared_with_much_else_is_guarded_by_the_room_that_it_leaves() {
+    let (mut net, ..) = with_chain(1, BLOCK_BYTES);
+    net.disk().machine().capacity = Some(80 * BLOCK_BYTES);
+    net.sectors.shared_bytes = 1 << 40;
+    net.restart();
+    net.grow(700, true);
+    assert!(net.root_of(TROUBLED) < net.tip);
+    follow(&mut net, 0);
+}
+
 // Bug 3304.
 #[test]
 fn witnesses_do_not_take_the_space_that_forgetting_frees() {
@@ -286,7 +405,18 @@ fn witnesses_do_not_take_the_space_that_forgetting_frees() {
 // Bug 3301.
 #[test]
 fn a_disk_that_has_filled_with_small_blocks_is_freed_by_the_first_call_to_forget() {
+    fill_with_small_blocks_and_forget(0);
+}
+
+// Bug 3643.
+#[test]
+fn so_is_one_that_is_shared_with_much_else() {
+    fill_with_small_blocks_and_forget(1 << 40);
+}
+
+fn fill_with_small_blocks_and_forget(shared_bytes: u64) {
     let mut net = Net::with_blocks_of(ScheduleKind::Consensus, 2000);
+    net.sectors.shared_bytes = shared_bytes;
     net.limit_bytes = None;
     net.disk().machine().capacity = Some(3 << 20);
     net.restart();

@@ -157,12 +157,13 @@ impl LaneForks {
         slot < self.kept_from
     }
 
-    /// Forgets the blocks before `slot` and before the root, as the store has.
-    pub fn forget_before(&mut self, slot: Slot) {
-        let Some(root) = self.root else { return };
+    /// Forgets the blocks before `slot` and before the root, as the store has. Returns whether any was too early to be judged.
+    pub fn forget_before(&mut self, slot: Slot) -> bool {
+        let Some(root) = self.root else { return false };
         self.kept_from = self.kept_from.max(slot.min(root.slot));
-        self.before_start = self.before_start.split_off(&first_of(self.kept_from));
         self.rooted.drain(..self.rooted.partition_point(|it| it.block.slot < self.kept_from));
+        let kept = self.before_start.split_off(&first_of(self.kept_from));
+        !std::mem::replace(&mut self.before_start, kept).is_empty()
     }
 
     /// Takes the store's `first` block for the start, if the one that was is forgotten.

@@ -259,6 +259,7 @@ fn remembered_since(recent: &[&TimedEvent], from: Slot, start: Slot) -> VecDeque
         Event::Missing(slot) => slot >= start && (slot >= from || *index >= first_unseen),
         Event::RootRefused(block) => block.slot >= from || *index >= first_unseen,
         Event::Equivocation(_) | Event::UnconfirmedProof(_) | Event::EvidenceUnsaved(_) => true,
+        Event::ForgottenBefore(_) => false,
         ref event => place_of(event).is_none_or(|slot| slot >= from),
     };
     recent.iter().copied().enumerate().filter(is_wanted).map(|(_, timed)| timed.clone()).collect()
@@ -355,11 +356,7 @@ impl Replay {
         let lanes = protocol.cluster().lanes();
         let lane = lanes.lane_of(from);
         let (start, named) = (protocol.start_of(lane), resume.is_by_slot.then_some(from));
-        // The recovery of a live copy begins the chain after the segments that it has missed, and has those filled in.
-        let has_forgotten_any = protocol.has_forgotten(lanes.place(Slot(0), lane));
-        let is_gone =
-            |slot| protocol.has_forgotten(slot) || has_forgotten_any && protocol.is_to_fill(slot);
-        let last_gone = start.and_then(|it| it.parent).filter(|it| is_gone(it.slot));
+        let last_gone = start.and_then(|it| it.parent).filter(|it| protocol.is_gone(it.slot));
         // A subscriber from slot 0 is content with a late start, but none is without the blocks that are forgotten.
         let has_followed = resume.has_followed
             || last_gone.is_some()
@@ -374,7 +371,7 @@ impl Replay {
         let known_from = after_gone.unwrap_or(protocol.start_slot_of(lane));
         // A start that is still awaited may be replaced by an earlier one, so the blocks before it are replayed.
         let from = start.map_or(from, |_| from.max(known_from));
-        let recent = remembered_since(recent, from, known_from);
+        let mut recent = remembered_since(recent, from, known_from);
         let schedule = protocol.reporting_schedule();
         let forks = Forks::of(protocol, lane);
         // A wrong clock can put years between the running slot and the root, or the latest block.
@@ -402,6 +399,9 @@ impl Replay {
             remembered,
             cluster: protocol.cluster().clone(),
         });
+        // The node does not know which forgotten blocks the subscriber still waits to hear of.
+        let forgotten = protocol.first_kept(lane).map(Event::ForgottenBefore);
+        recent.extend(forgotten.map(|event| snapshot.timeless(event)));
         let shared = snapshot.clone();
         // The subscriber may have been told of a fork that was dropped before what is now the start.
         let dropped = Some(reads.start(move |reader| Ok(shared.dropped(reader, resume.from))));

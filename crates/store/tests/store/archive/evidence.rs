@@ -5,7 +5,7 @@ use kestrel_shred::{CodedSet, EquivocationProof, Half, Shred, Slot};
 
 use super::recovery::recovered;
 use super::{Rig, history};
-use crate::blocks::{Block, SET, apply, leader, note, proof};
+use crate::blocks::{Block, SET, apply, chain, leader, note, proof, witness};
 
 /// A proof whose two shreds are of one version.
 fn weak_proof(slot: u64) -> EquivocationProof {
@@ -44,4 +44,21 @@ fn a_backup_that_was_started_learns_who_led_the_skipped_slots() {
     apply(&mut restored.frail.store, &[Write::Lead(Slot(77))]);
     let mut found = recovered(&restored).reader;
     assert_eq!([3, 99].map(|it| found.noted_leader(Slot(it))), [None, Some(leader().public())]);
+}
+
+// Bug 2840.
+#[test]
+fn the_witnesses_of_rooted_blocks_are_not_kept_even_if_they_come_after_the_move() {
+    let blocks = history();
+    let mut rig = Rig::having_moved(&blocks).restart();
+    let later = chain(40..80, blocks.last(), 3 * SET + 5);
+    rig.root(&later);
+    rig.settle();
+    // Few manifests stay in the cache, and those of small blocks push out the others.
+    rig.root(&chain(80..700, later.last(), 1));
+    let sets = later[..10].iter().flat_map(|it| &it.sets).chain(blocks[0].sets.last());
+    for set in sets {
+        apply(&mut rig.frail.store, &[witness(set)]);
+        assert!(rig.reader.witnesses(set.header().slot).is_empty());
+    }
 }
