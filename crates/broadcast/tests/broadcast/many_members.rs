@@ -1,5 +1,6 @@
 //! What a leader of many members does besides sending its block, and how little its own machine's load changes that.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_protocol::{Message, RelayMapId};
@@ -176,4 +177,27 @@ fn a_leader_of_many_has_no_duty_from_two_slots_before_its_own_to_one_after() {
     let map = first_wave_map(&mut net, 4);
     let idle = (0..NODES).filter(|&node| !assignment(&net, &map, node).may_relay());
     assert_eq!(Vec::from_iter(idle), [3, 4, 5, 6]);
+}
+
+#[test]
+fn a_leader_that_stands_out_by_its_lag_sends_far_fewer_probes() {
+    thread_local!(static QUEUE_MS: Cell<u64> = const { Cell::new(0) });
+    let probes = |most_ms: u64| {
+        let mut net = three_cities([1; NODES]);
+        net.distance = |from, to| distance(from, to) + if to == 0 { QUEUE_MS.get() } else { 0 };
+        QUEUE_MS.set(0);
+        for slot in 0..12 {
+            if slot == 8 {
+                net.record();
+            }
+            net.publish(slot, None, &bytes(100_000, slot));
+            for _ in 0..if slot < 3 { 0 } else { 3 } {
+                QUEUE_MS.set((QUEUE_MS.get() + 20).min(most_ms));
+                net.run(100);
+            }
+        }
+        net.recorded().iter().filter(|it| it.from == 0 && is_probe(it)).count()
+    };
+    let (calm, slow) = (probes(0), probes(200));
+    assert!(slow < calm * 3 / 4, "{slow} against {calm}");
 }
