@@ -30,6 +30,13 @@ const LONGEST_SILENCE: Duration = Duration::from_secs(5);
 const KEPT_SLOTS: usize = 8;
 const KEPT_COPIES: usize = 64;
 
+/// The answers that are kept take at most this much, unless they are only so few.
+const KEPT_BYTES: usize = 64 << 20;
+const FEWEST_KEPT: usize = 2;
+
+/// An answer is in use for this long after a peer has asked for it. The client is not asked for what would push it out.
+const IN_USE: Duration = Duration::from_millis(200);
+
 /// Peers want the blocks of a slot. Dropping the request says that there are none.
 #[derive(Debug)]
 pub struct BlockRequest {
@@ -104,16 +111,7 @@ impl Serving {
         report: impl Fn(Reply) + Send + 'static,
     ) -> io::Result<Self> {
         let (jobs, queue) = crossbeam_channel::unbounded();
-        let server = Server {
-            cluster: cluster.id(),
-            lanes: cluster.lanes(),
-            jobs: jobs.clone(),
-            client: None,
-            open: BTreeMap::new(),
-            heard_at: Instant::now(),
-            found: LruCache::new(KEPT_SLOTS.try_into().expect("it is not zero")),
-            report: Box::new(report),
-        };
+        let server = Server::new(cluster.id(), cluster.lanes(), jobs.clone(), Box::new(report));
         thread::Builder::new().name("kestrel-serve".into()).spawn(|| server.run(queue))?;
         Ok(Self(jobs))
     }
@@ -155,10 +153,23 @@ struct Server {
     /// When it last answered.
     heard_at: Instant,
     found: LruCache<Slot, Found>,
+    /// The size of the latest answer that had blocks, which the next ones are expected to have too.
+    usual_bytes: usize,
     report: Box<dyn Fn(Reply) + Send>,
 }
 
 impl Server {
+    fn new(
+        cluster: ClusterId,
+        lanes: Lanes,
+        jobs: Sender<Job>,
+        report: Box<dyn Fn(Reply) + Send>,
+    ) -> Self {
+        let found = LruCache::new(KEPT_SLOTS.try_into().expect("it is not zero"));
+        let (open, heard_at) = (BTreeMap::new(), Instant::now());
+        Self { cluster, lanes, jobs, client: None, open, heard_at, found, usual_bytes: 0, report }
+    }
+
     fn run(mut self, queue: Receiver<Job>) {
         loop {
             let is_idle = self.open.is_empty() && self.found.is_empty();
@@ -187,15 +198,24 @@ impl Server {
         let waiting: usize = waiting.chain(self.found.iter().map(|it| it.1.waiting.len())).sum();
         let has_room = waiting < self.open.len() + MAX_OPEN_BLOCK_REQUESTS;
         if let Some(found) = self.found.peek_mut(&place) {
+            found.used_at = Instant::now();
             (self.report)(asked.answer(found, &Uncached));
         } else if let Some(open) = self.open.get_mut(&place) {
             if has_room { open.waiting.push(asked) } else { (self.report)(asked.put_off()) }
-        } else if self.open.len() < MAX_OPEN_BLOCK_REQUESTS && self.ask_client(place) {
+        } else if self.may_ask_client() && self.ask_client(place) {
             let open = Open { asked_at: Instant::now(), is_overtaken: false, waiting: vec![asked] };
             self.open.insert(place, open);
         } else {
             (self.report)(asked.put_off());
         }
+    }
+
+    fn may_ask_client(&self) -> bool {
+        let in_use = self.found.iter().filter(|(_, it)| it.used_at.elapsed() < IN_USE).count();
+        let awaited = self.open.values().filter(|it| it.asked_at.elapsed() < PATIENCE).count();
+        let busy = in_use + awaited;
+        self.open.len() < MAX_OPEN_BLOCK_REQUESTS
+            && (busy < FEWEST_KEPT || (busy + 1) * self.usual_bytes <= KEPT_BYTES)
     }
 
     fn ask_client(&self, place: Slot) -> bool {
@@ -218,8 +238,8 @@ impl Server {
             self.found.pop(&place).map(|it| (it.blocks, it.waiting)).unwrap_or_default();
         blocks.splice(..0, earlier);
         blocks.drain(..blocks.len().saturating_sub(KEPT_COPIES));
-        let mut found =
-            Found { cluster: self.cluster, came_at: Instant::now(), blocks, waiting: Vec::new() };
+        let (cluster, now) = (self.cluster, Instant::now());
+        let mut found = Found { cluster, came_at: now, used_at: now, blocks, waiting: Vec::new() };
         if let Some(Open { asked_at, waiting, .. }) = self.open.remove(&place) {
             self.heard_at = Instant::now();
             self.open.values_mut().for_each(|it| it.is_overtaken |= it.asked_at < asked_at);
@@ -232,11 +252,25 @@ impl Server {
                 found.waiting.push(asked);
             }
         }
-        if !found.blocks.is_empty()
-            && let Some((_, oldest)) = self.found.push(place, found)
-        {
-            self.forget(oldest);
+        if !found.blocks.is_empty() {
+            self.keep(place, found);
         }
+    }
+
+    fn keep(&mut self, place: Slot, found: Found) {
+        self.usual_bytes = found.bytes();
+        while self.found.len() == KEPT_SLOTS
+            || (self.found.len() >= FEWEST_KEPT && self.kept_bytes() + found.bytes() > KEPT_BYTES)
+        {
+            let idlest = self.found.iter().min_by_key(|it| it.1.used_at).map(|it| *it.0);
+            let idlest = idlest.and_then(|it| self.found.pop(&it)).expect("some are kept");
+            self.forget(idlest);
+        }
+        self.found.push(place, found);
+    }
+
+    fn kept_bytes(&self) -> usize {
+        self.found.iter().map(|(_, it)| it.bytes()).sum()
     }
 
     fn forget(&self, mut found: Found) {
@@ -271,12 +305,17 @@ impl Server {
 struct Found {
     cluster: ClusterId,
     came_at: Instant,
+    used_at: Instant,
     blocks: Vec<Block>,
     /// The peers' requests that only a further message of the client can satisfy.
     waiting: Vec<Asked>,
 }
 
 impl Found {
+    fn bytes(&self) -> usize {
+        self.blocks.iter().map(|it| it.info().len as usize).sum()
+    }
+
     fn has_sound(&self, id: SetId) -> bool {
         self.copies(id)
             .any(|set| set.header().verify(self.cluster).is_ok() && Uncached.encode(set).is_ok())
@@ -307,5 +346,28 @@ impl BlockSource for Found {
 
     fn blocks(&mut self, _: Slot) -> Vec<BlockId> {
         self.blocks.iter().map(|block| block.info().block.id).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_shred::{CodingRule, SecretKey, Shredder};
+
+    use super::*;
+
+    // Bug 3538.
+    #[test]
+    fn large_answers_of_a_store_are_kept_by_their_bytes() {
+        let (cluster, jobs) = (ClusterId([1; 32]), crossbeam_channel::unbounded().0);
+        let mut server = Server::new(cluster, Lanes::ONE, jobs, Box::new(drop));
+        let bytes = bytes::Bytes::from(vec![7; 16_000_000]);
+        for slot in (1..=6).map(Slot) {
+            let key = SecretKey::from_seed([2; 32]);
+            let shredder = Shredder::new(cluster, key, CodingRule::default(), slot, None);
+            let headers = shredder.sets(&bytes).flat_map(|it| it.header().to_signed_bytes());
+            let headers = Vec::from_iter([1, 0].into_iter().chain(headers));
+            server.take_blocks(slot, vec![Block::from_parts(&headers, bytes.clone()).unwrap()]);
+        }
+        assert_eq!(server.kept_bytes(), 4 * bytes.len());
     }
 }

@@ -195,6 +195,23 @@ mod tests {
         assert_eq!(began.elapsed(), Duration::ZERO);
     }
 
+    #[tokio::test(start_paused = true)]
+    #[should_panic = "bug 3720"]
+    async fn a_fast_reader_whose_block_has_left_memory_does_not_wait_for_slow_ones() {
+        let (room, block) = (Arc::<Fetched>::default(), block());
+        let answer =
+            || Box::pin(room.parts(block.clone(), forgotten, || async { Ok(block.clone()) }));
+        let read_slowly = |_| answer().for_each(|_| sleep(Duration::from_millis(500)));
+        let read_fast = async {
+            sleep(Duration::from_secs(3)).await;
+            let mut parts = answer();
+            sleep(Duration::from_secs(1)).await;
+            timeout(Duration::from_secs(10), parts.by_ref().count()).await
+        };
+        let (_, read) = tokio::join!(join_all((0..8).map(read_slowly)), read_fast);
+        read.expect("bug 3720");
+    }
+
     // Bug 3537.
     #[tokio::test(start_paused = true)]
     async fn answers_that_are_read_side_by_side_fetch_their_blocks_again_once_at_most() {
