@@ -20,7 +20,7 @@ fn distance(from: usize, to: usize) -> u64 {
 }
 
 /// Node 0 leads every slot from the first city.
-fn three_cities(stakes: [u64; NODES]) -> Net {
+fn three_cities(stakes: impl IntoIterator<Item = u64>) -> Net {
     let mut file = file(stakes);
     file.protocol.fanout = 10;
     let mut net = Net::new(file);
@@ -65,7 +65,7 @@ fn a_member_that_dies_just_before_the_map_is_made_gets_no_duty_and_one_that_is_b
 #[test]
 fn members_whose_probes_are_repeated_late_are_not_taken_for_down_at_heavy_loss() {
     // All but the first few are probed as seldom as any member is.
-    let mut net = three_cities(std::array::from_fn(|node| if node < 9 { 10_000 } else { 1 }));
+    let mut net = three_cities((0..NODES).map(|node| if node < 9 { 10_000 } else { 1 }));
     net.loss = 0.15;
     let mut without_duty = 0;
     for slot in 4..14 {
@@ -135,9 +135,10 @@ fn members_at_the_leaders_ip_address_get_no_duty_unless_they_are_many() {
 }
 
 #[test]
-fn a_leader_of_many_repeats_its_map_only_to_the_heads_unless_blocks_come_whole_and_are_lossy() {
+fn a_leader_of_hundreds_repeats_its_map_only_to_the_heads_unless_blocks_come_whole_and_are_lossy() {
+    const HUNDREDS: usize = 270;
     for (loss, chunk_len, copies) in [(0.0, 200_000, 1), (0.15, 2900, 1), (0.15, 200_000, 2)] {
-        let mut net = three_cities([1; NODES]);
+        let mut net = three_cities([1; HUNDREDS]);
         net.loss = loss;
         net.stream(2, &bytes(200_000, 1), chunk_len);
         net.record();
@@ -149,7 +150,7 @@ fn a_leader_of_many_repeats_its_map_only_to_the_heads_unless_blocks_come_whole_a
             it.from == 0 && message(&it.body).is_some_and(is_it)
         };
         let told = Vec::from_iter(sent.iter().filter(is_map).map(|it| it.to));
-        for node in 1..NODES {
+        for node in 1..HUNDREDS {
             let wanted = if assignment(&net, &map, node).may_be_head() { 2 } else { copies };
             assert_eq!(told.iter().filter(|&&it| it == node).count(), wanted, "{loss} {chunk_len}");
         }

@@ -3,8 +3,8 @@
 //! Nothing confirms an announcement, so it is repeated for as long as that does not hold up the block. A
 //! node that misses every copy is usually shown the map by a peer, and otherwise asks for it.
 //!
-//! Among many members the copies are more datagrams than the block, and would fill the queue of its leader's machine just
-//! ahead of it. So there the map is repeated once, and only to those for whom asking would hold up the block's end.
+//! Among hundreds of members, or on a slow machine, the copies would fill the leader's queue just ahead of its block.
+//! So there the map is repeated once, and only to those for whom asking would hold up the block's end.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -21,10 +21,12 @@ use kestrel_shred::Slot;
 use crate::leader::routing::FirstWavePlan;
 use crate::policy::{FEW_MEMBERS, LOSS_WORTH_A_SECOND_COPY};
 
-/// The copies that each of few members is sent in each round. The kernel sends two at once for the price of one, and the rounds
+/// The copies that each member is usually sent in each round. The kernel sends two at once for the price of one, and the rounds
 /// keep a run of losses from taking all.
 const ROUNDS: [usize; 2] = [1, 2];
 const MOST_COPIES: usize = ROUNDS[0] + ROUNDS[1];
+/// One run of losses can take most of a round to this many members, and then too few have the map to show it to the rest.
+const MOST_TOLD_THRICE: usize = 256;
 /// A first wave's map is made this long before its announcement must have left.
 const SLACK: Duration = ms(50);
 const LONGEST_LEAD: Duration = ms(600);
@@ -43,6 +45,7 @@ impl Announcement {
     /// The announcement of `plan`, whose map has these `parts`, for a block that `comes_whole` or as a stream.
     pub(in crate::leader) fn new(
         env: &Env,
+        out: &Outputs,
         slot: Slot,
         (plan, parts): (&FirstWavePlan, Vec<RelayMapPart>),
         comes_whole: bool,
@@ -50,7 +53,8 @@ impl Announcement {
         let parts = Vec::from_iter(parts.into_iter().map(|part| Message::RelayMap(part).encode()));
         let members = env.cluster.epoch(slot).members();
         let others = members.iter().zip(&plan.map.members).filter(|it| Some(it.0.index) != env.me);
-        let are_few = members.len() <= FEW_MEMBERS;
+        let most = if out.lags.has_stood_out(env.now) { FEW_MEMBERS } else { MOST_TOLD_THRICE };
+        let are_few = members.len() <= most;
         let is_for_all = are_few || (comes_whole && plan.loss >= LOSS_WORTH_A_SECOND_COPY);
         let again = others.clone().filter(|(_, assigned)| is_for_all || assigned.may_be_head());
         Self {
