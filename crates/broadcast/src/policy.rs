@@ -44,6 +44,8 @@ pub(crate) const ZONE_RADIUS_MS: u32 = 14;
 pub(crate) const MARGIN: f64 = 3.0;
 /// Tuned (`promise`): the same where partners make up for bad luck, which they do within a few hops nearby.
 pub(crate) const MARGIN_WITH_PARTNERS: f64 = 0.5;
+/// Tuned (`sixteen-lanes`): the same for a short set while members queue. It saves a tenth of the datagrams of small blocks.
+pub(crate) const MARGIN_AMID_QUEUES: f64 = 2.0;
 /// Tuned (`promise`): partners take about this long to reach a remote member, so later sets get the full margin.
 pub(crate) const PARTNERS_TAKE: Duration = ms(150);
 /// Tuned (`promise`): the share of the shreds that may go to relays which have just died.

@@ -160,3 +160,21 @@ fn a_node_is_not_pushed_what_waits_in_its_queue() {
     let waves = to_it().filter(|it| first_wave_shred(&it.body).is_some()).count();
     assert!(20 * pushed < waves, "{pushed} pushes beside {waves} shreds of waves");
 }
+
+#[test]
+fn a_leader_under_stripes_sends_a_small_block_fewer_spare_shreds_while_members_queue() {
+    let shreds = |slow: Range<usize>| {
+        let mut file = relayed();
+        (file.protocol.stripes, file.protocol.direct) = (Some(true), false);
+        // The rate is fixed, so that no estimate of the loss differs between the two runs.
+        file.protocol.shreds_per_set = 180;
+        let mut net = with_queues(Net::new(file));
+        stream(&mut net, 3..12, slow);
+        let before = net.nodes[0].count(Counter::FirstWaveShreds);
+        net.publish(12, None, &bytes(20_000, 12));
+        net.run(300);
+        net.nodes[0].count(Counter::FirstWaveShreds) - before
+    };
+    let (calm, queued) = (shreds(0..0), shreds(SLOW..SLOW + 3));
+    assert!(10 * queued < 9 * calm, "{queued} shreds after {calm}");
+}

@@ -9,6 +9,7 @@ use kestrel_shred::{Shape, Slot};
 use super::{Situation, Wave};
 use crate::leader::links::Links;
 use crate::leader::routing::{rate, striped};
+use crate::policy::MARGIN;
 use crate::stripes::heads::{Heads, Load};
 use crate::stripes::layout::Layout;
 use crate::tree::duty::ONE;
@@ -27,7 +28,7 @@ pub(super) fn waves(
     let link = Links::declared(env, slot, loss).common;
     let per_set = rate::shreds_per_set(env, link, loss, delivery, block_bytes);
     let of_last =
-        (rate::for_a_set(settings, per_set as f64, last.data()) as usize).min(last.total());
+        (rate::for_a_set(settings, per_set as f64, last.data(), MARGIN) as usize).min(last.total());
 
     let others = layout
         .everyone()

@@ -65,10 +65,15 @@ pub(in crate::leader) fn to_full_margin(settings: &Settings, planned: usize) -> 
 }
 
 /// The shreds for a set with `data` data shreds, if a full one gets `planned`. Luck evens out less in a short set, and
-/// it is a block's last, so it has the full margin.
-pub(in crate::leader) fn for_a_set(settings: &Settings, planned: f64, data: usize) -> f64 {
+/// it is a block's last, so it has a `margin` of its own.
+pub(in crate::leader) fn for_a_set(
+    settings: &Settings,
+    planned: f64,
+    data: usize,
+    margin: f64,
+) -> f64 {
     let full = settings.coding.full().data();
-    let enough = |data| enough_shreds(data, (full as f64 / planned).min(1.0), MARGIN);
+    let enough = |data| enough_shreds(data, (full as f64 / planned).min(1.0), margin);
     (planned * (enough(data) / enough(full))).round()
 }
 
