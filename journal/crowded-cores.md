@@ -100,7 +100,7 @@ What is new and grows with the cluster showed in a collapsed run of 1,000 on 12 
 | --- | --- | --- |
 | The kernel chooses among a port's sockets, since each node had opened them for eight shards | 2.6% | The launcher gives one shard to a node that has a part of a core. That mends the harness, and not the node. |
 | Each period of the law locks every member's line | 1.6% | It takes only the peers that were heard. |
-| Each period looks every member up twice | 1.5% | `unmerged/no-grant-no-walk.patch` |
+| Each period looks every member up twice | 1.5% | It no longer does while nobody has a grant. |
 
 The three were timed only together. They gave 57.6 CPU ms a MB against 58.3 among 120, and **nothing for a block of 2 kB** in the benchmark: 655 to 688 µs against 645 to 687, in four pairs.
 A new profile of that block found no cheap gain either. The largest function that is neither the kernel's nor the signature's is the statuses' walk over live places, with 2.3% of the node.

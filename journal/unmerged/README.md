@@ -8,4 +8,3 @@
 | `pace.patch` | A node measures its own link, and paces its bursts at that rate. Repair spares the running leader, and a flooded new process keeps to its grant. | It halves votes' waits and the cost of one failure, but [fault tests fail with it](../uplink.md#why-it-is-not-merged). |
 | `fill-trials.patch` | Three ways to fill jumbo datagrams, chosen by a variable. It applies to `72adb8e6`. | [Two lost](../full-size.md#filling-jumbo-datagrams), and the third is merged in another form. |
 | `simulated-shards.patch` | The simulator models shards in place of reader and send threads, and charges for each block. It would close bug 759. | [Three of 37 seeded tests change with it](../simulated-costs.md#the-third-fit-which-is-not-merged), and the others were not run. |
-| `no-grant-no-walk.patch` | While nobody has a grant, a period of the law looks no member up. | It came too late. It changes no traffic, and would save [1 to 2% among 1,000](../crowded-cores.md#a-thousand-processes-again), by a profile. |
