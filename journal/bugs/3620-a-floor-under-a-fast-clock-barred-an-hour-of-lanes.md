@@ -5,4 +5,4 @@
 - **Cause:** After a large step back, a guessed floor bars the slots that come round again if the cluster has reached them. Another lane's block of the running slot counted as that.
 - **Fix:** Another lane's block counts only if it was held when the clock stepped, or is ahead of the clock. The slot's own lane counts as before.
 - **Tests:** `another_lanes_block_bars_no_slot_after_a_floor_under_a_fast_clock`, and the script in both ways.
-- **Not changed:** The bar on slots from before the start of the process still counts every lane, as in 0.3.0. By the code, a validator with lanes that *starts* on a fast clock is refused in the same way. Nobody has tried that.
+- **Not changed then:** The bar on slots from before the start of the process still counted every lane. That was bug 3744.

@@ -86,22 +86,14 @@ impl Held {
         self.is_forgotten(slot) || !self.in_slot(slot).is_empty()
     }
 
-    /// Whether a block or a floor shows that the cluster has got as far as the slot of `place`.
-    pub(crate) fn has_reached(&self, place: Slot) -> bool {
-        let lanes = self.floors.lanes();
-        let slot = lanes.slot_of(place);
-        lanes.slot_of(self.highest_floor()) > slot
-            || self.blocks.range(lanes.first_place(slot)..).any(|(_, all)| !all.is_empty())
-    }
-
-    /// The same, by the lane of `place` alone.
+    /// Whether a block or a floor shows that the lane of `place` has got as far as that.
     pub(crate) fn has_lane_reached(&self, place: Slot) -> bool {
         let lanes = self.floors.lanes();
         let mut later = self.blocks.range(place..).filter(|(_, all)| !all.is_empty());
         self.is_forgotten(place) || later.any(|(&it, _)| lanes.lane_of(it) == lanes.lane_of(place))
     }
 
-    /// The first true slot that the cluster is not known to have [reached](Self::has_reached).
+    /// The first true slot that no block or floor shows the cluster to have reached.
     pub(crate) fn first_unreached(&self) -> Slot {
         let lanes = self.floors.lanes();
         let last = self.blocks.iter().rfind(|(_, all)| !all.is_empty());

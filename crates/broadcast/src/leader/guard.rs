@@ -112,7 +112,7 @@ impl SigningGuard {
         let slot = env.lanes().slot_of(place);
         if self.led.contains(place) {
             return Err(PublishError::AlreadySigned(place));
-        } else if self.started.has_come_round(env, slot, held.has_reached(place)) {
+        } else if self.started.has_come_round(env, slot, self.is_passed(env, place, held)) {
             return Err(PublishError::BeforeStart(place));
         }
         let mut floor = self.lowest(env).ok_or(PublishError::NoSigningFloor)?;

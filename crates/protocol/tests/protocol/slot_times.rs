@@ -319,6 +319,23 @@ fn another_lanes_block_bars_no_slot_after_a_floor_under_a_fast_clock() {
     assert_eq!(net.with(node, |it, now| it.begin_block(now, own, None)), Ok(()));
 }
 
+// Bug 3744.
+#[test]
+fn another_lanes_block_bars_no_slot_after_a_start_on_a_fast_clock() {
+    let lanes = Lanes::new(2).unwrap();
+    let mut net = Net::new(ValidatorFile { lanes, ..first_epoch() });
+    let [other, own] = [10, 11].map(Slot);
+    let node = net.cluster.leader(own).get();
+    net.run_until(at(400));
+    net.restart_with_clock(node, 3_600_000);
+    net.set_clock(node, 0);
+    net.say_nothing_is_final(node..node + 1);
+    let block = publish(&mut net, other, None, 1000);
+    net.run(150);
+    assert!(net.nodes[node].completed(block).is_some());
+    assert_eq!(net.with(node, |it, now| it.begin_block(now, own, None)), Ok(()));
+}
+
 // Bug 3621.
 #[test]
 fn every_slot_that_has_waited_for_its_epoch_is_reported() {
