@@ -4,6 +4,7 @@
 //! removed within a second.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use kestrel_protocol::{Event, ForgetCall, Protocol, PublishError, Time};
 use kestrel_shred::{BlockRef, Lanes, Slot};
@@ -12,6 +13,9 @@ use crate::client::open_calls::OpenCalls;
 use crate::client::stopped_lanes::StoppedLanes;
 use crate::error::Error;
 use crate::reply::Replier;
+
+/// A host hears of a later term within a round of notices and three round trips (M3).
+const CONTEST: Duration = Duration::from_secs(1);
 
 /// What a call waits for.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -23,6 +27,8 @@ pub(crate) enum Awaited {
     EpochSaved(Slot, Slot),
     /// The client's instructions are on disk.
     InstructionsSaved,
+    /// The term of this number is on disk, and the members have had [`CONTEST`] to tell of a later one.
+    Uncontested(u64),
     /// This call to forget has ended. A disk fault does not end it, since it may be what frees the disk.
     Forgotten(ForgetCall),
     /// The block is complete, or can no longer be rooted.
@@ -73,6 +79,10 @@ impl Waiters {
 
     pub(crate) fn add(&mut self, awaited: Awaited, replier: Replier<()>) {
         self.calls.add(awaited, replier);
+    }
+
+    pub(crate) fn fail(&mut self, awaited: Awaited, error: Error) {
+        self.calls.answer(awaited, Err(error));
     }
 
     pub(crate) fn add_proposal(&mut self, block: BlockRef, replier: Replier<bool>) {
@@ -167,6 +177,9 @@ impl Waiters {
                 Awaited::Current => (protocol.currency(now).is_ok(), false),
                 Awaited::Block(block) => (protocol.await_block(now, block), false),
                 Awaited::InstructionsSaved => (protocol.has_saved_instructions(), true),
+                Awaited::Uncontested(_) => {
+                    (protocol.has_saved_instructions() && now >= since + CONTEST, true)
+                }
                 Awaited::EpochSaved(first, last) => (!protocol.is_saving_epoch(first..=last), true),
                 Awaited::Rooted(_) => (false, true),
                 Awaited::Forgotten(call) => {

@@ -7,7 +7,7 @@ use super::core::{Core, Host};
 use super::on_mail::answer;
 use crate::client::waiters::Awaited;
 use crate::error::Error;
-use crate::takeover::{TakeoverError, TermCommand};
+use crate::takeover::{TakeoverError, Tenure, TermCommand};
 
 impl<H: Host> Core<H> {
     pub(super) fn handle_term_command(&mut self, command: TermCommand) {
@@ -17,7 +17,12 @@ impl<H: Host> Core<H> {
             TermCommand::Enter(term, reply) => match self.enter_term(term) {
                 Ok(()) => {
                     self.protocol.allow_signing_from(term.floor);
-                    self.waiters.add(Awaited::InstructionsSaved, reply);
+                    // A host that stands by hears of no term, so another may have taken over since an old bid.
+                    let awaited = match Tenure::is_held_up(term, self.wall_time()) {
+                        true => Awaited::Uncontested(term.number),
+                        false => Awaited::InstructionsSaved,
+                    };
+                    self.waiters.add(awaited, reply);
                 }
                 refusal => answer(reply, refusal),
             },
@@ -39,8 +44,12 @@ impl<H: Host> Core<H> {
     /// Goes by `term`, whichever host it names.
     pub(super) fn enter_term(&mut self, term: Term) -> Result<(), Error> {
         let tenure = &mut self.signing.tenure;
-        let was_validator = tenure.is_validator();
+        let (was_validator, before) = (tenure.is_validator(), tenure.term());
         tenure.enter(term)?;
+        if let Some(before) = before.filter(|_| !tenure.is_validator()) {
+            self.waiters
+                .fail(Awaited::Uncontested(before.number), TakeoverError::Overtaken(term).into());
+        }
         let protocol = self.protocol.ledger();
         protocol.record_term(term, tenure.host.validator.key);
         protocol.change_keys(self.now, tenure.keys());

@@ -8,6 +8,9 @@ use kestrel_shred::Slot;
 use super::{HostKeys, TakeoverError, old_records};
 use crate::config::Config;
 
+/// A bid that is used within this many milliseconds is confirmed without a wait, which would only slow a failover.
+const FRESH_FOR_MS: u64 = 250;
+
 pub(crate) struct Tenure {
     pub(crate) host: Arc<HostKeys>,
     term: Option<Term>,
@@ -44,6 +47,11 @@ impl Tenure {
     pub(crate) fn bid(&self, wall_time: Time, floor: Slot) -> Term {
         let next = self.term.map_or(1, |it| it.number.saturating_add(1));
         Term { number: next.max(wall_time.0 / 1_000_000), holder: self.host.name(), floor }
+    }
+
+    /// Whether the `bid` was made so long ago that another host may well have taken over since.
+    pub(crate) fn is_held_up(bid: Term, wall_time: Time) -> bool {
+        (wall_time.0 / 1_000_000).saturating_sub(bid.number) > FRESH_FOR_MS
     }
 
     /// Goes by `term`, unless a later one is known.

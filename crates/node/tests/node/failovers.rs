@@ -7,7 +7,7 @@
 //! Stepped nodes send no notices. So a packet goes to every process with its key, and no host hears of a later term.
 //! `FAILOVER_SEEDS=FIRST..END` picks other seeds.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::Pin;
 use std::rc::Rc;
@@ -19,7 +19,7 @@ use kestrel_node::rig::{SteppedNode, Worker};
 use kestrel_node::shred::SetId;
 use kestrel_node::{
     Cluster, ClusterId, Config, Error, Node, PendingSignature, PublicKey, ScheduleKind, SecretKey,
-    Signer, Slot, Time, Validator, ValidatorFile,
+    Signer, Slot, TakeoverError, Time, Validator, ValidatorFile,
 };
 use kestrel_testkit::{FrailDisk, Image};
 
@@ -310,6 +310,34 @@ impl Search {
         let signatures = self.signatures.lock().unwrap();
         let has_signed = signatures.range(first_slot..).flat_map(|it| it.1).any(|it| it.1 == spare);
         assert!(has_signed, "host {spare} has signed nothing within 3 s of its takeover");
+    }
+}
+
+// Bug 3357.
+#[test]
+fn a_takeover_with_a_held_up_bid_is_confirmed_only_once_a_later_term_could_have_been_heard_of() {
+    for is_overtaken in [false, true] {
+        let mut search = Search::new(0, ScheduleKind::Consensus);
+        let (bids, outcome) = (Rc::new(RefCell::new(Vec::new())), Rc::new(Cell::new(None)));
+        for spare in [1, 2] {
+            let bids = bids.clone();
+            search.machines[spare].call(async move |node| {
+                let bid = node.bid().await.unwrap();
+                bids.borrow_mut().push(bid);
+            });
+            search.run_for(1000);
+        }
+        let ([first, later], report) = (<[_; 2]>::try_from(bids.take()).unwrap(), outcome.clone());
+        search.machines[1].call(async move |node| report.set(Some(node.take_over(&first).await)));
+        search.run_for(500);
+        if is_overtaken {
+            // That has the effect of a notice.
+            search.machines[1].call(async move |node| node.hand_over(&later).await);
+        }
+        search.run_for(1000);
+        let outcome = outcome.take().expect("the takeover ends");
+        let is_refused = matches!(outcome, Err(Error::Takeover(TakeoverError::Overtaken(_))));
+        assert_eq!((outcome.is_ok(), is_refused), (!is_overtaken, is_overtaken), "{outcome:?}");
     }
 }
 

@@ -143,6 +143,14 @@ async fn until_standing_by(node: &Node) -> Result<(), Error> {
     Ok(())
 }
 
+/// Whether the call itself hears of the later term depends on the ticket's age.
+async fn take_over_in_vain(node: &Node, ticket: &Ticket) -> Result<(), Error> {
+    match node.take_over(ticket).await {
+        Err(Error::Takeover(TakeoverError::Overtaken(_))) => Ok(()),
+        other => other.map(drop),
+    }
+}
+
 async fn take_over(node: &Node) -> Result<Term, Error> {
     node.take_over(&node.bid().await?).await
 }
@@ -214,8 +222,10 @@ fn a_ticket_that_is_used_again_deposes_no_later_host_and_has_no_slot_signed_twic
         hosts.publish(&other, 2).await?;
 
         let wiped = hosts.wipe(spare, SPARE).await?;
-        wiped.take_over(&ticket).await?;
-        hosts.refusal(&wiped, 2).await?;
+        // It is asked for the slot while it still takes itself for the validator.
+        let (taken, refusal) =
+            tokio::join!(biased; take_over_in_vain(&wiped, &ticket), hosts.refusal(&wiped, 2));
+        taken.and(refusal)?;
         until_standing_by(&wiped).await?;
         hosts.publish(&other, 3).await.map(drop)
     });
@@ -230,7 +240,7 @@ fn a_spare_whose_clock_is_behind_the_latest_term_takes_over_at_the_second_try() 
         let (fast, spare) = (start(fast).await?, &hosts.spare);
         take_over(&fast).await?;
         hosts.publish(&fast, 1).await?;
-        take_over(spare).await?;
+        take_over_in_vain(spare, &spare.bid().await?).await?;
         until_standing_by(spare).await?;
         take_over(spare).await?;
         hosts.publish(spare, 2).await.map(drop)
