@@ -71,6 +71,8 @@ pub enum KeptLine {
     Forgotten(Slot),
     /// The slot is no longer booked for this reference.
     Released(PageName, Slot, Reference),
+    /// The slot is refused to all, since keepers differ on which of these references has it.
+    Rivals(PageName, Slot, [Reference; 2]),
     /// The lowest and the highest id that this member has given for its own file.
     Met(PublicKey, [u64; 2]),
     /// The keeper is in doubt, but has learnt these slots again.

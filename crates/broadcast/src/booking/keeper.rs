@@ -417,6 +417,9 @@ impl Keeper {
                 KeptLine::Released(name, slot, reference) => {
                     self.pages.entry(name).or_default().release(slot, reference);
                 }
+                KeptLine::Rivals(name, slot, rivals) => {
+                    self.pages.entry(name).or_default().rivals.insert(slot, rivals);
+                }
                 KeptLine::Barred(name, bar) => self.pages.entry(name).or_default().bar = bar,
                 KeptLine::Forgotten(slot) => self.forgotten = slot,
                 KeptLine::Met(key, files) => _ = self.meet(key, files),
@@ -438,7 +441,8 @@ fn lines(
     let pages = pages.iter().flat_map(|(&name, page)| {
         let booked =
             page.references.iter().map(move |(&slot, &it)| KeptLine::Booked(name, slot, it));
-        [KeptLine::Barred(name, page.bar)].into_iter().chain(booked)
+        let rivals = page.rivals.iter().map(move |(&slot, &it)| KeptLine::Rivals(name, slot, it));
+        [KeptLine::Barred(name, page.bar)].into_iter().chain(booked).chain(rivals)
     });
     let met = peers.iter().filter(|(_, peer)| peer.files[0] != 0);
     met.map(|(&key, peer)| KeptLine::Met(key, peer.files)).chain(pages)

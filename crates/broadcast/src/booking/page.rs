@@ -26,6 +26,8 @@ pub(super) struct Page {
     dropped: LedSlots,
     /// At most [`KEPT_SLOTS`].
     pub(super) references: BTreeMap<Slot, Reference>,
+    /// For slots that are [`NOBODY`]'s, the references on which keepers differ, if they are known and only two.
+    pub(super) rivals: BTreeMap<Slot, [Reference; 2]>,
     /// The term of the latest request that was answered, and when its precedence ends.
     pub(super) term: (u64, Time),
     pub(super) spent: RateLimiter,
@@ -44,6 +46,7 @@ impl Page {
             return false;
         }
         self.references.insert(slot, reference);
+        self.rivals.retain(|it, _| *it != slot && self.references.contains_key(it));
         if self.references.len() > KEPT_SLOTS {
             // Only a clock that has been set back leaves slots beyond the horizon, and nobody waits for those.
             let far = horizon.and_then(|it| self.references.range(it..).next());
@@ -57,8 +60,14 @@ impl Page {
         true
     }
 
-    /// Frees `slot` if it is booked for `reference`, and returns whether it was (B12).
+    /// Frees `slot` if it is booked for `reference`, or leaves it to that one's rival (B12). Returns whether it has.
     pub(super) fn release(&mut self, slot: Slot, reference: Reference) -> bool {
+        if let Some(&[first, second]) = self.rivals.get(&slot).filter(|it| it.contains(&reference))
+        {
+            let other = if first == reference { second } else { first };
+            self.references.entry(slot).and_modify(|it| *it = other);
+            return self.rivals.remove(&slot).is_some();
+        }
         self.references.get(&slot) == Some(&reference) && self.references.remove(&slot).is_some()
     }
 
@@ -82,7 +91,13 @@ impl Page {
         self.references = self.references.split_off(&self.bar);
         for &(slot, reference) in &told.entries {
             match self.references.get_mut(&slot) {
-                Some(held) if *held != reference => *held = NOBODY,
+                Some(&mut NOBODY) => {
+                    self.rivals.retain(|&it, rivals| it != slot || rivals.contains(&reference));
+                }
+                Some(held) if *held != reference => {
+                    let rivals = [std::mem::replace(held, NOBODY), reference];
+                    self.rivals.extend((reference != NOBODY).then_some((slot, rivals)));
+                }
                 _ => _ = self.book(slot, reference, None),
             }
         }

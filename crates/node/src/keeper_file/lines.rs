@@ -23,6 +23,9 @@ fn line(line: KeptLine) -> Option<String> {
     Some(match line {
         KeptLine::Booked(page, slot, it) => format!("booked {} {slot} {}\n", name(page), it.0),
         KeptLine::Released(page, slot, it) => format!("released {} {slot} {}\n", name(page), it.0),
+        KeptLine::Rivals(page, slot, [first, second]) => {
+            format!("rivals {} {slot} {} {}\n", name(page), first.0, second.0)
+        }
         KeptLine::Barred(page, slot) => format!("barred {} {slot}\n", name(page)),
         KeptLine::Forgotten(slot) => format!("forgotten {slot}\n"),
         KeptLine::Met(key, [lowest, highest]) => format!("met {key} {lowest} {highest}\n"),
@@ -62,6 +65,10 @@ fn parse(line: &str) -> Option<KeptLine> {
         }
         ["released", key, epochs, slot, it] => {
             KeptLine::Released(page(key, epochs)?, Slot(number(slot)?), Reference(number(it)?))
+        }
+        ["rivals", key, epochs, slot, first, second] => {
+            let rivals = [number(first)?, number(second)?].map(Reference);
+            KeptLine::Rivals(page(key, epochs)?, Slot(number(slot)?), rivals)
         }
         ["barred", key, epochs, slot] => KeptLine::Barred(page(key, epochs)?, Slot(number(slot)?)),
         ["forgotten", slot] => KeptLine::Forgotten(Slot(number(slot)?)),

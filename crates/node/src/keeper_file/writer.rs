@@ -260,6 +260,11 @@ mod tests {
             KeptLine::Learnt(Share { leader: KEY, epoch: Slot(50) }),
             KeptLine::Word(Share { leader: KEY, epoch: Slot(90) }, PublicKey([9; 32])),
             KeptLine::Reach(Slot(99)),
+            KeptLine::Rivals(
+                PageName { key: KEY, is_of_first_epoch: true },
+                Slot(7),
+                [3, 4].map(Reference),
+            ),
         ];
         writer.run(KeeperTask::Replace(lines[..5].to_vec())).unwrap();
         writer.run(KeeperTask::Append(lines[5..].to_vec())).unwrap();

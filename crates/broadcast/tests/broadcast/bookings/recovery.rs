@@ -527,6 +527,38 @@ fn a_keeper_that_missed_a_release_and_then_recovers_can_still_free_the_slot() {
     assert!(net.signs(0, 5));
 }
 
+// Bug 3670.
+#[test]
+fn a_slot_on_which_an_old_copy_and_the_leader_differ_is_free_once_both_have_been_given_back() {
+    for (count, down) in [(2, &[][..]), (4, &[3])] {
+        for is_signed in [false, true] {
+            let mut net = started(by_consensus(vec![1; count]));
+            net.cut_off(down);
+            net.nodes[0].core.expect_slot(net.now, Slot(5)).unwrap();
+            net.run(500);
+            let copy = net.nodes[1].kept.clone();
+            net.stop_cleanly_and_start();
+            net.nodes[0].core.expect_slot(net.now, Slot(5)).unwrap();
+            net.run(1500);
+            net.nodes[1].kept = copy;
+            net.restart_with(1, |file| file.push(KeptLine::Found(Doubt::Lost)));
+            net.run(5000);
+            net.restart(1, 1);
+            let mut unused =
+                net.nodes[0].core.broadcast().unused_bookings(net.nodes[0].core.link());
+            // If the second process signs, only the first one's booking can be given back.
+            if is_signed {
+                assert!(net.signs(0, 5));
+                unused.remove(0);
+            }
+            net.restart(0, 0);
+            net.nodes[0].core.give_back(unused);
+            net.run(1000);
+            assert_eq!(net.signs(0, 5), !is_signed, "{count} validators");
+        }
+    }
+}
+
 #[test]
 fn a_release_that_comes_again_frees_no_slot_that_has_been_booked_since() {
     let mut net = started(by_consensus([1; 2]));
