@@ -79,8 +79,8 @@ pub enum KeptLine {
     Learnt(Share),
     /// It has yet to learn these slots, but has taken over what this member held of them.
     Word(Share, PublicKey),
-    /// Its doubt does not extend to the epochs that begin after this slot.
-    Reach(Slot),
+    /// Its doubt does not extend to this leader's slots in the epochs that begin after this slot.
+    Reach(PublicKey, Slot),
     /// What the file says of itself.
     Heading(Heading),
     /// What the driver has found wrong with the file. It is never written.

@@ -238,6 +238,10 @@ impl Keeper {
             }
             Keeping::Release(entries) if self.file.is_read() => {
                 self.release(key, &entries);
+                let is_released = |book: &Book| entries.iter().any(|it| it.1 == book.reference);
+                if self.deferred.get(&key).is_some_and(|it| is_released(&it.1)) {
+                    self.deferred.remove(&key);
+                }
                 out.answer_at_any_address(
                     env,
                     from,
@@ -423,7 +427,7 @@ impl Keeper {
                 KeptLine::Barred(name, bar) => self.pages.entry(name).or_default().bar = bar,
                 KeptLine::Forgotten(slot) => self.forgotten = slot,
                 KeptLine::Met(key, files) => _ = self.meet(key, files),
-                KeptLine::Learnt(_) | KeptLine::Word(..) | KeptLine::Reach(_) => {
+                KeptLine::Learnt(_) | KeptLine::Word(..) | KeptLine::Reach(..) => {
                     progress.read(line)
                 }
                 KeptLine::Heading(it) => heading = Some(it),

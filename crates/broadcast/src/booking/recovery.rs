@@ -44,20 +44,29 @@ pub(super) struct Recovery {
     inquiries: BTreeMap<Share, Inquiry>,
 }
 
-/// How far a recovery has got, which outlasts a restart. It has at most three entries for each member of each epoch.
+/// How far a recovery has got, which outlasts a restart. It has at most four entries for each member of each epoch.
 #[derive(Default)]
 pub(super) struct Progress {
     learnt: BTreeSet<Share>,
     /// For shares that have not been learnt, whose sound *word* this node has taken over: the leader's, or the keepers'
     /// if it is the leader. Towards that member it is as good as sound, so the two can lose their files in turn.
     words: BTreeSet<(Share, PublicKey)>,
-    /// No later slot can have been booked before the doubt began.
-    pub(super) reach: Option<Slot>,
+    /// By leader: no later slot can have been booked before the doubt began.
+    reach: BTreeMap<PublicKey, Slot>,
 }
 
 impl Progress {
     pub(super) fn has_learnt(&self, share: Share) -> bool {
-        self.learnt.contains(&share) || self.reach.is_some_and(|it| share.epoch > it)
+        self.learnt.contains(&share)
+            || self.reach.get(&share.leader).is_some_and(|&it| share.epoch > it)
+    }
+
+    /// Notes that the peers know of no slot after `last`, and returns whether that was news. It holds only for the
+    /// leaders of which a share has been learnt, since those who know another's slots may not have been heard.
+    pub(super) fn note_reach(&mut self, last: Slot) -> bool {
+        let before = self.reach.len();
+        self.learnt.iter().for_each(|it| _ = self.reach.entry(it.leader).or_insert(last));
+        self.reach.len() > before
     }
 
     pub(super) fn has_word(&self, share: Share, member: PublicKey) -> bool {
@@ -67,7 +76,8 @@ impl Progress {
     pub(super) fn lines(&self) -> impl Iterator<Item = KeptLine> {
         let words = self.words.iter().map(|&(share, member)| KeptLine::Word(share, member));
         let learnt = self.learnt.iter().map(|&it| KeptLine::Learnt(it));
-        learnt.chain(words).chain(self.reach.map(KeptLine::Reach))
+        let reach = self.reach.iter().map(|(&leader, &slot)| KeptLine::Reach(leader, slot));
+        learnt.chain(words).chain(reach)
     }
 
     /// Takes a line of a file, if it is one of those.
@@ -75,7 +85,7 @@ impl Progress {
         match line {
             KeptLine::Learnt(share) => _ = self.learnt.insert(share),
             KeptLine::Word(share, member) => _ = self.words.insert((share, member)),
-            KeptLine::Reach(slot) => self.reach = Some(slot),
+            KeptLine::Reach(leader, slot) => _ = self.reach.insert(leader, slot),
             _ => {}
         }
     }

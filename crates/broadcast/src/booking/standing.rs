@@ -221,13 +221,12 @@ impl Standing {
         // Slots may have been booked in epochs that this node has yet to be given again.
         let call = self.roll_call.as_ref().filter(|it| it.has_quorum(env, out));
         let has_epochs = call.is_some_and(|it| it.last_slot(env) <= last_slot(env));
-        let first_lacking = recovery.lacking(env).next().map(|it| it.epoch);
-        let bar = first_epoch.filter(|_| has_epochs && first_lacking.is_none());
+        let bar = first_epoch.filter(|_| has_epochs && recovery.lacking(env).next().is_none());
         if bar.is_some() {
             (self.heading.doubt, self.recovery) = (None, None);
-        } else if has_epochs && first_lacking > first_epoch && recovery.progress.reach.is_none() {
-            // Without the coming epochs, the doubt would end here. So it does not extend to those that are given later.
-            (recovery.progress.reach, self.has_changed) = (Some(last_slot(env)), true);
+        } else if has_epochs {
+            // Absent members may prolong the doubt for good, and must not spread it to each epoch that is given later.
+            self.has_changed |= recovery.progress.note_reach(last_slot(env));
         }
         let doubt = self.doubt(env);
         let is_news = std::mem::replace(&mut self.reported, doubt) != doubt;

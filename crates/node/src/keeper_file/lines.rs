@@ -35,7 +35,7 @@ fn line(line: KeptLine) -> Option<String> {
         }
         KeptLine::Learnt(it) => format!("learnt {} {}\n", it.leader, it.epoch),
         KeptLine::Word(it, member) => format!("word {} {} {member}\n", it.leader, it.epoch),
-        KeptLine::Reach(slot) => format!("reach {slot}\n"),
+        KeptLine::Reach(leader, slot) => format!("reach {leader} {slot}\n"),
         KeptLine::Found(_) => return None,
     })
 }
@@ -77,7 +77,7 @@ fn parse(line: &str) -> Option<KeptLine> {
         }
         ["learnt", key, epoch] => KeptLine::Learnt(share(key, epoch)?),
         ["word", key, epoch, member] => KeptLine::Word(share(key, epoch)?, member.parse().ok()?),
-        ["reach", slot] => KeptLine::Reach(Slot(number(slot)?)),
+        ["reach", key, slot] => KeptLine::Reach(key.parse().ok()?, Slot(number(slot)?)),
         ["file", id, term, standing] => {
             let (doubt, is_first) = STANDINGS.iter().find(|it| it.1 == standing)?.0;
             KeptLine::Heading(Heading { id: number(id)?, term: number(term)?, doubt, is_first })

@@ -259,7 +259,7 @@ mod tests {
             booked(6),
             KeptLine::Learnt(Share { leader: KEY, epoch: Slot(50) }),
             KeptLine::Word(Share { leader: KEY, epoch: Slot(90) }, PublicKey([9; 32])),
-            KeptLine::Reach(Slot(99)),
+            KeptLine::Reach(KEY, Slot(99)),
             KeptLine::Rivals(
                 PageName { key: KEY, is_of_first_epoch: true },
                 Slot(7),

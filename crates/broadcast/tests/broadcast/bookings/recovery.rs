@@ -4,6 +4,7 @@ use kestrel_broadcast::booking::BookingFault::Refused;
 use kestrel_broadcast::booking::file::{Doubt, KeptLine, PageName};
 use kestrel_broadcast::leader::errors::PublishError::NotBooked;
 use kestrel_link::cluster::ValidatorFile;
+use kestrel_link::cluster::epoch::EpochSpec;
 use kestrel_link::io::counters::Counter;
 use kestrel_link::time::{Time, WallOffset};
 use kestrel_link::wire::keeping::{Keeping, Roll};
@@ -359,6 +360,36 @@ fn keepers_that_a_coming_epoch_holds_in_doubt_have_nothing_to_learn_of_the_epoch
     assert!((1000..1006).any(|slot| net.signs(0, slot)));
 }
 
+// Bug 3801.
+#[test]
+fn an_absent_leader_holds_no_keeper_in_doubt_about_the_others_slots_in_later_epochs() {
+    let mut file = ValidatorFile { last_slot: Some(Slot(49)), ..by_consensus([70, 10, 10, 10]) };
+    file.validators.iter_mut().for_each(|it| it.books_slots = true);
+    let later = EpochSpec::new(Slot(50)..=Slot(999), file.validators.clone());
+    let mut net = started(file);
+    net.cut_off(&[3]);
+    for node in 0..2 {
+        net.restart_with(node, LOSSES[2]);
+        net.run(8000);
+    }
+    (0..3).for_each(|node| _ = net.nodes[node].core.add_epoch(net.now, later.clone()).unwrap());
+    assert!((50..56).any(|slot| net.signs(0, slot)));
+}
+
+#[test]
+fn what_a_keeper_has_learnt_of_one_leader_ends_no_doubt_about_anothers_later_epochs() {
+    let mut file = ValidatorFile { last_slot: Some(Slot(49)), ..by_consensus([1; 4]) };
+    file.validators[3].books_slots = true;
+    let mut net = started(file);
+    (0..3).for_each(|node| net.add_later_epoch(node, &[1, 2, 3]));
+    assert!(net.signs(0, 100));
+    net.cut_off(&[2]);
+    (0..2).for_each(|node| net.restart_with(node, Vec::clear));
+    net.run(8000);
+    [0, 1, 3].into_iter().for_each(|node| net.add_later_epoch(node, &[1, 2, 3]));
+    assert!((0..8).all(|_| !net.signs(0, 100)));
+}
+
 #[test]
 fn the_word_that_a_leader_and_a_keeper_keep_of_each_other_has_the_slots_that_were_signed() {
     for losers in [[0, 1], [1, 0]] {
@@ -557,6 +588,23 @@ fn a_slot_on_which_an_old_copy_and_the_leader_differ_is_free_once_both_have_been
             assert_eq!(net.signs(0, 5), !is_signed, "{count} validators");
         }
     }
+}
+
+#[test]
+fn a_request_that_has_waited_for_the_roll_is_not_booked_after_its_release() {
+    let mut net = started(by_consensus([1; 4]));
+    net.cut_off(&[0, 1]);
+    net.restart(1, 1);
+    net.nodes[0].core.expect_slot(net.now, Slot(5)).unwrap();
+    net.run(500);
+    let unused = net.nodes[0].core.broadcast().unused_bookings(net.nodes[0].core.link());
+    net.restart(0, 0);
+    net.run(500);
+    net.say(0, 1, |_| Message::Keeping(7, Keeping::Release(unused)));
+    net.run(100);
+    net.cut_off(&[3]);
+    net.run(2000);
+    assert!(net.signs(0, 5));
 }
 
 #[test]
