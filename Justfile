@@ -163,7 +163,7 @@ advisories:
 fuzz *args:
     fuzz/run "$@"
 
-# Check the rules of bookings with Spin, in about five minutes. Needs spin and cc. A pattern picks cases.
+# Check the rules of bookings with Spin, in about ten minutes. Needs spin and cc. A pattern picks cases.
 model-bookings *pattern:
     nice tests/models/booking/check.sh "$@"
 
