@@ -372,7 +372,7 @@ fn an_absent_leader_holds_no_keeper_in_doubt_about_the_others_slots_in_later_epo
         net.restart_with(node, LOSSES[2]);
         net.run(8000);
     }
-    (0..3).for_each(|node| _ = net.nodes[node].core.add_epoch(net.now, later.clone()).unwrap());
+    (0..3).for_each(|node| net.nodes[node].core.add_epoch(net.now, later.clone()).unwrap());
     assert!((50..56).any(|slot| net.signs(0, slot)));
 }
 
