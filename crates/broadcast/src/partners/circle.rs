@@ -29,6 +29,8 @@ const CIRCLE: usize = 64;
 const PROBE_PERIOD: Duration = ms(500);
 /// How often the rest of the circle is probed, and the partners are chosen afresh.
 const CIRCLE_PERIOD: Duration = ms(8000);
+/// A lag at either end puts off the next probe by no more than this.
+const LONGEST_LAG: Duration = ms(1000);
 /// A peer is down once this many probes in a row have failed. At the promised loss, one run in 170 does so by chance.
 const TRIES: u32 = 4;
 /// It is silent after many more, or heavy loss would draw blind pushes to everyone. At the end its address lapses (T4).
@@ -212,13 +214,19 @@ impl Circle {
             self.choose();
             self.chosen = (known, env.now);
         }
+        let own_lag = out.lags.excess(env.now);
         for (&index, peer) in &mut self.peers {
             let partner = self.partners.iter().enumerate().find(|(_, it)| it.index == index);
             let may_ride = || {
                 partner.is_some_and(|(nth, _)| has_turn(env, env.now, nth))
                     && env.now >= out.receipts.reached_at(index) + PROBE_PERIOD * 2
             };
-            if peer.is_probe_due(env.now, partner.map(|it| it.1), may_ride) && !env.is_idle() {
+            // An answer that waits in a queue would otherwise draw a probe on every pulse, from the whole circle.
+            let queued_for = (2 * own_lag + out.lags.last_told_by(index)).min(LONGEST_LAG);
+            if peer.is_probe_due(env.now, partner.map(|it| it.1), may_ride)
+                && env.now >= peer.probed_at + queued_for
+                && !env.is_idle()
+            {
                 if peer.is_worth_a_probe(env.now, out.lines.counts(index).heard_at) {
                     if peer.is_down() {
                         peer.unanswered.remove(0);
