@@ -9,6 +9,7 @@
 #[cfg(test)]
 mod tests;
 
+use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -28,8 +29,9 @@ use crate::wire::nonce::Nonce;
 const PEAK_LIFETIME: Duration = ms(5000);
 /// A period's lag holds for this long, unless another period ends.
 const READING_LIFETIME: Duration = ms(500);
-/// A longer route or a stall raises the delay in one step. A queue raises it by this much twice within this time.
-const RISES: (Duration, Duration) = (ms(12), ms(2000));
+/// A longer route or a stall raises the delay in one step. A queue raises it by this much twice within this time, and then
+/// goes on moving as much.
+const STEPS: (Duration, Duration) = (ms(12), ms(2000));
 /// A node that lags asks so many witnesses in this time. It asks them all at once, since its queues are still short.
 const WITNESSES: (usize, Duration) = (10, ms(1000));
 /// It waits this long for their first answer, and then asks them again.
@@ -85,6 +87,11 @@ impl Lags {
         recent.map(|it| it.2).max().unwrap_or_default()
     }
 
+    /// The peak that it tells. A delay that most witnesses share is the routes', or an overload of all, which is for the law.
+    fn told(&self, now: Time) -> Duration {
+        if self.is_alone { self.peak(now) } else { Duration::ZERO }
+    }
+
     /// Whether this node has lately lagged far more than most of the stake.
     pub fn has_stood_out(&self, now: Time) -> bool {
         self.is_alone && far_exceeds(self.peak(now), self.usual)
@@ -113,9 +120,15 @@ impl Lags {
         self.periods.retain(|it| now < it.0 + PEAK_LIFETIME);
         self.periods.push_front((now, delay, Duration::ZERO));
         let steps = self.periods.iter().zip(self.periods.iter().skip(1));
-        let rises = steps
-            .filter(|(later, earlier)| now < later.0 + RISES.1 && later.1 > earlier.1 + RISES.0);
-        if delay > STANDING_QUEUE && (was_queue || rises.count() > 1) {
+        let steps = steps.filter(|(later, earlier)| {
+            let step = if was_queue {
+                later.1.abs_diff(earlier.1)
+            } else {
+                later.1.saturating_sub(earlier.1)
+            };
+            now < later.0 + STEPS.1 && step > STEPS.0
+        });
+        if delay > STANDING_QUEUE && steps.count() > 1 {
             self.periods[0].2 = delay;
         }
         let is_new = self.periods.get(1).is_some_and(|it| it.1 <= STANDING_QUEUE);
@@ -159,20 +172,16 @@ impl Lags {
             return Vec::new();
         }
         let heard = self.heard(env, epoch);
-        let quantile = |parts| {
-            let longest_first =
-                heard.iter().map(|it| (std::cmp::Reverse(it.1), (it.2 * 1e9) as u64));
-            weighted_quantile(longest_first, parts).unwrap_or_default().0
-        };
-        // Liars who claim to be prompt lower the median, but neither the worst quarter nor this node's own lag.
-        let usual = quantile(2).max(quantile(4).min(self.peak(env.now)));
+        let median =
+            weighted_quantile(heard.iter().map(|it| (Reverse(it.1), (it.2 * 1e9) as u64)), 2);
+        let usual = median.unwrap_or_default().0.max(self.usual);
         heard.iter().filter(|it| far_exceeds(it.1, usual)).map(|it| it.0).collect()
     }
 
-    /// Whether this node or some of the members lag, so that what is missing may only be late.
+    /// Whether this node or some of the members lag more than most, so that what is missing may only be late.
     pub fn are_queues_about(&self, env: &Env, epoch: &Epoch) -> bool {
         let lagging = || self.heard(env, epoch).into_iter().filter(|it| !it.1.is_zero());
-        !self.peak(env.now).is_zero()
+        !self.told(env.now).is_zero()
             || (env.now < self.calm_from && lagging().map(|it| it.2).sum::<f64>() > SOME)
     }
 
@@ -181,7 +190,7 @@ impl Lags {
     fn heard(&self, env: &Env, epoch: &Epoch) -> Vec<(usize, Duration, f64)> {
         let heard = epoch.staked().iter().enumerate().filter_map(|(rank, member)| {
             let peak = match Some(member.index) == env.me {
-                true => self.peak(env.now),
+                true => self.told(env.now),
                 false => {
                     self.told.get(&member.index).filter(|it| env.now < it.0.time() + FRESH_FOR)?.1
                 }
@@ -262,8 +271,9 @@ impl Outputs {
 
     /// Adds this node's lag, if it has one, to the answer that it has just sent for this `nonce`.
     pub fn add_lag(&mut self, env: &Env, to: ValidatorIndex, nonce: Nonce) {
-        if !self.lags.peak(env.now).is_zero() {
-            self.send_unchallenged(env, to, &message(nonce, self.lags.peak(env.now)));
+        let lag = self.lags.told(env.now);
+        if !lag.is_zero() {
+            self.send_unchallenged(env, to, &message(nonce, lag));
         }
     }
 

@@ -120,11 +120,21 @@ fn liars_who_claim_the_longest_lag_lose_only_their_own_duty_and_hide_nobody() {
 }
 
 #[test]
-fn liars_who_claim_no_lag_take_no_duty_from_members_that_all_lag() {
+fn a_node_tells_no_leader_of_a_delay_that_the_honest_witnesses_share() {
     let (mut link, lies) = with_liars();
-    run(&mut link, [0, 100, 200].into_iter(), |_, own| own);
-    let told = |it| if lies(it) { 0 } else { 16 * u64::from(it) };
-    assert!(laggards(&mut link, told).is_empty());
+    run(&mut link, growing(), |it, own| if lies(it) { 0 } else { own });
+    std::iter::from_fn(|| link.poll_transmit()).for_each(drop);
+    link.out.add_lag(&link.env, ValidatorIndex(1), Nonce(1));
+    assert!(link.poll_transmit().is_none());
+    assert!(!link.out.lags.are_queues_about(&link.env, link.env.cluster.epoch_at(link.env.now)));
+}
+
+// Bug 3820.
+#[test]
+fn a_route_that_has_grown_in_two_steps_is_soon_no_lag() {
+    let mut link = link([1; 10].into_iter());
+    let stood_out = run(&mut link, [0, 15, 15].into_iter().chain([145; 40]), |_, _| 0);
+    assert!(!stood_out[25..].contains(&true));
 }
 
 #[test]
