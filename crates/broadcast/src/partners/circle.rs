@@ -144,9 +144,12 @@ impl Circle {
         })
     }
 
-    /// Whether [several](blind::SEVERAL) peers with stake are silent.
+    /// Whether [several](blind::SEVERAL) peers with stake are silent. Among few members each of them may be needed, so
+    /// that counts only in a circle of about the usual size.
     pub(super) fn has_several_silent(&self, now: Time) -> bool {
-        self.peers.values().filter(|it| it.stake > 0 && it.is_silent(now)).count() >= blind::SEVERAL
+        let staked = || self.peers.values().filter(|it| it.stake > 0);
+        staked().count() >= CIRCLE / 2
+            && staked().filter(|it| it.is_silent(now)).count() >= blind::SEVERAL
     }
 
     /// Whether one failure could leave some peer with no partner but this node.

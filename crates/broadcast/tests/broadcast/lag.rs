@@ -148,6 +148,19 @@ fn nodes_relay_and_keep_their_duty_once_their_witnesses_have_said_that_all_lag()
     );
 }
 
+// Bug 3820.
+#[test]
+fn no_node_stops_relaying_because_all_routes_have_grown_in_two_steps() {
+    let mut net = with_queues(Net::new(relayed()));
+    for (slot, wait) in (3..).zip([15, 145, 145, 145]) {
+        net.run_to_slot(slot);
+        QUEUE.set(((0, NODES), wait));
+        net.stream(slot, &bytes(1_000_000, slot), 50_000);
+    }
+    assert!(count(&net, Counter::LaggingPeriods) > 0);
+    assert_eq!(count(&net, Counter::ShedShreds), 0);
+}
+
 #[test]
 fn a_node_is_not_pushed_what_waits_in_its_queue() {
     let mut net = with_queues(Net::new(relayed()));

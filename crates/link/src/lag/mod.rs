@@ -142,7 +142,7 @@ impl Lags {
     }
 
     /// Weighs the witnesses' answers. The longer a node's queues are, the later those come. So it goes by the first, and
-    /// stands out even if none has come in time.
+    /// stands out even without any if its delay goes on growing, which that of a longer route does not.
     fn judge(&mut self, now: Time) {
         while self.questions.pop_front_if(|it| now >= it.nonce.time() + PEAK_LIFETIME).is_some() {}
         if self.questions.iter().any(|it| !it.is_early && it.answer.is_some()) {
@@ -154,7 +154,12 @@ impl Lags {
         self.usual = median.unwrap_or_default();
         self.is_alone = match median {
             Some(_) => 2 * far_less >= answers().count(),
-            None => self.questions.front().is_some_and(|it| now >= it.nonce.time() + PATIENCE),
+            None => {
+                let is_overdue = |it: &Question| now >= it.nonce.time() + PATIENCE;
+                let is_growing =
+                    self.periods.get(1).is_some_and(|it| self.periods[0].1 > it.1 + STEPS.0);
+                self.questions.front().is_some_and(is_overdue) && (is_growing || self.is_alone)
+            }
         };
     }
 }

@@ -77,14 +77,18 @@ fn a_longer_route_is_no_lag() {
     assert!(link.out.lags.peak(link.env.now).is_zero());
 }
 
+// Bug 3820.
 #[test]
-fn a_node_whose_witnesses_are_not_heard_stands_out() {
-    let mut link = link([1; 10].into_iter());
-    for delay in growing().take(5) {
-        link.env.now = link.env.now + PULSE;
-        link.out.note_delay(&link.env, ms(delay));
-    }
-    assert!(link.out.lags.stands_out(link.env.now));
+fn a_node_whose_witnesses_are_not_heard_stands_out_only_if_its_delay_goes_on_growing() {
+    let stands_out = |delays: [u64; 5]| {
+        let mut link = link([1; 10].into_iter());
+        for delay in delays {
+            link.env.now = link.env.now + PULSE;
+            link.out.note_delay(&link.env, ms(delay));
+        }
+        link.out.lags.stands_out(link.env.now)
+    };
+    assert!(stands_out([0, 40, 80, 120, 120]) && !stands_out([0, 15, 145, 145, 145]));
 }
 
 #[test]

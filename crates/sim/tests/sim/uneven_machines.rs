@@ -36,7 +36,7 @@ fn a_slow_tenth_of_the_machines_makes_no_block_late() {
 #[test]
 fn most_pairs_are_on_time_beside_a_slow_tenth_of_the_machines() {
     let share = share_within_1s(&[]);
-    assert!(share >= 0.6, "{share}");
+    assert!(share >= 0.88, "{share}");
 }
 
 #[test]
