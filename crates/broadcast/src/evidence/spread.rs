@@ -68,10 +68,7 @@ pub fn show_headers(env: &Env, out: &mut Outputs, mut headers: Vec<SignedHeader>
 /// are drawn evenly, since a node without stake may have the other version.
 pub fn some_peers(env: &Env, out: &mut Outputs, count: usize) -> Vec<ValidatorIndex> {
     let mut others = all_peers(env, out);
-    let members = env.cluster.epoch_at(env.now).members();
-    // Among equal stakes a silent key costs as much as any other.
-    let is_even = members.windows(2).all(|it| it[0].stake == it[1].stake);
-    if out.is_following() || others.len() <= count || is_even {
+    if out.is_following() || others.len() <= count {
         return out.rng.choose_multiple(others, count);
     }
     let skips_silent = out.rng.u8(..SILENT_PEERS_TURN) > 0;

@@ -22,6 +22,7 @@ use super::broadcast::Shared;
 use super::links::Links;
 use super::outlook::Outlook;
 use super::publication::{Feed, Publication};
+use super::routing::hops::round_trip_to_heads;
 use super::send::first_wave::FirstWave;
 use super::shares::{LONGEST_BATCH, NOTICED_WITHIN, Shares};
 use crate::leader::errors::PublishError;
@@ -44,6 +45,10 @@ const PROBE_DOUBLES_IN: Duration = ms(170);
 const BESIDE_ANOTHER: f64 = 0.4;
 /// A block that would wait longer than this behind its leader's earlier ones is queued.
 const SHORT_WAIT: Duration = ms(110);
+/// On measured links, one that would wait longer than this could not arrive in time.
+const LONG_WAIT: Duration = ms(400);
+/// A first wave that nothing holds up is confirmed within this time and a round trip.
+const CONFIRMED_WITHIN: Duration = ms(300);
 
 /// A review looks at every member several times. With this long between two for each, it takes under 1% of a core.
 const REVIEW_FOR_A_MEMBER: Duration = Duration::from_micros(20);
@@ -61,7 +66,6 @@ enum Probe {
     Unbegun,
     DueAt(Time),
     Since(Time),
-    Over,
 }
 
 pub(super) struct Admission {
@@ -131,7 +135,7 @@ impl Admission {
         if must_yield && shares.is_in_use(env, self.slot) {
             self.part_of_pace *= BESIDE_ANOTHER;
         }
-        let boost = self.probe(env, out, first_wave);
+        let boost = self.probe(env, out, shares, first_wave);
         first_wave.set_pace(
             env,
             &self.links,
@@ -142,12 +146,14 @@ impl Admission {
 
     /// How many times its pace the block leaves at. A long one goes faster, until this node sees datagrams
     /// queue. That shows mended links within a block, and adds no byte to the stream.
-    fn probe(&mut self, env: &Env, out: &Outputs, first_wave: &FirstWave) -> f64 {
+    fn probe(&mut self, env: &Env, out: &Outputs, shares: &Shares, first_wave: &FirstWave) -> f64 {
         let (boost, length) = PROBE;
         let takes = self.outlook.likely_bytes as f64 / (self.links.capacity * self.part_of_pace);
         self.probe = match self.probe {
-            // By then the block before has left.
-            Probe::Unbegun if first_wave.is_sending() => Probe::DueAt(env.now + length),
+            // It waits for the block before to leave.
+            Probe::Unbegun if first_wave.is_sending() => {
+                Probe::DueAt(env.now + length * shares.is_in_use(env, self.slot).into())
+            }
             Probe::DueAt(at)
                 if env.now >= at && out.law.is_clear() && takes > 2.0 * length.as_secs_f64() =>
             {
@@ -156,14 +162,17 @@ impl Admission {
             Probe::Since(at)
                 if !out.law.is_clear() || (env.now > at + length && !out.law.is_calm()) =>
             {
-                Probe::Over
+                Probe::DueAt(env.now + 2 * length)
             }
             other => other,
         };
         match self.probe {
             Probe::Since(at) => {
                 let beyond = (env.now - (at + length)).min(2 * length);
-                boost * beyond.div_duration_f64(PROBE_DOUBLES_IN).exp2()
+                // Only what goes beyond the rate before a cut can show a mend.
+                let grants = out.law.grant_without_dip().zip(out.law.grant());
+                let dip = grants.map_or(1.0, |(before, now)| before.0 as f64 / now.0 as f64);
+                dip * boost * beyond.div_duration_f64(PROBE_DOUBLES_IN).exp2()
             }
             _ => 1.0,
         }
@@ -177,9 +186,32 @@ impl Admission {
     /// Whether measured links would keep the block waiting behind this node's earlier blocks of the lane and their laps.
     fn is_queued(&self, env: &Env, shared: &Shared) -> bool {
         let lane = env.lanes().lane_of(self.slot);
-        let waves: Duration = shared.sending.iter().filter(|it| it.0 == lane).map(|it| it.1).sum();
         let laps = shared.first_wave_paces.get(&lane).map(|it| it.backlog(env.now));
-        self.links.is_limited() && waves + laps.unwrap_or_default() > SHORT_WAIT
+        self.links.is_limited()
+            && self.earlier_waves(env, shared) + laps.unwrap_or_default() > SHORT_WAIT
+    }
+
+    /// How long the rest of this node's earlier first waves in the lane takes.
+    fn earlier_waves(&self, env: &Env, shared: &Shared) -> Duration {
+        let lane = env.lanes().lane_of(self.slot);
+        shared.sending.iter().filter(|it| it.0 == lane).map(|it| it.1).sum()
+    }
+
+    /// Whether measured links are so far behind with what this node has signed that no block has room. The queue on the way out
+    /// counts twice, since this node's relaying goes on to fill it.
+    fn is_backed_up(&self, env: &Env, out: &Outputs, shared: &Shared) -> bool {
+        self.links.is_limited()
+            && self.earlier_waves(env, shared) + 2 * out.law.backlog(env.now) > LONG_WAIT
+    }
+
+    /// Whether a leader that knows no limit should see its earlier blocks arrive first. They are in its own queue, which would
+    /// hold up this one as long, or they are overdue where other leaders have found a limit.
+    fn awaits_earlier(&self, env: &Env, out: &Outputs, shared: &Shared) -> bool {
+        let is_queued = out.law.is_delayed() && out.law.backlog(env.now) > SHORT_WAIT;
+        let overdue_for = env.now - (shared.unconfirmed_since + CONFIRMED_WITHIN);
+        let is_overdue =
+            || !overdue_for.is_zero() && overdue_for > round_trip_to_heads(env, out, self.slot);
+        !self.links.is_limited() && (is_queued || (out.law.are_leaders_full() && is_overdue()))
     }
 
     /// The most sets in a batch. They all arrive only as it ends, and none is signed long before it can leave.
@@ -245,8 +277,8 @@ impl Admission {
             }
             _ => !self.is_over_capacity() || has_room(),
         };
-        if may_begin && !is_too_long {
-            return false;
+        if may_begin && !is_too_long && !self.is_backed_up(env, out, shared) {
+            return self.awaits_earlier(env, out, shared);
         }
         if let Stage::Unasked = self.stage {
             self.stage = Stage::WaitingSince(env.now);
@@ -262,7 +294,10 @@ impl Admission {
         }
         if let Stage::PassedOver(since, _) = self.stage {
             let is_unknown = publication.feed == Feed::Open && len <= self.fitting;
-            let is_in_vain = publication.stated_len.is_some() || !self.links.is_limited();
+            // A smaller block would not be taken sooner than one that only waits for its leader's earlier ones.
+            let only_waits = may_begin && !is_too_long && !self.is_over_capacity();
+            let is_in_vain =
+                (publication.stated_len.is_some() && !only_waits) || !self.links.is_limited();
             let is_over =
                 env.now >= since + slot_len * SLOTS_TO_WAIT || time_left <= slot_len * 3 / 2;
             if is_over || (is_in_vain && !is_unknown) {
@@ -286,6 +321,11 @@ impl Admission {
     /// Whether the block is sent only if the grant rises in time.
     pub(super) fn is_passed_over(&self, publication: &Publication) -> bool {
         matches!(self.stage, Stage::PassedOver(..)) && !publication.may_have_signed()
+    }
+
+    /// Whether it was so, and has been begun.
+    pub(super) fn has_waited(&self, publication: &Publication) -> bool {
+        matches!(self.stage, Stage::PassedOver(..)) && publication.may_have_signed()
     }
 
     pub(super) fn refuse(

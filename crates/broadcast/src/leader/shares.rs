@@ -9,8 +9,9 @@
 
 use std::time::Duration;
 
+use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_link::io::env::Env;
-use kestrel_link::law::Law;
+use kestrel_link::law::{FRESH_FOR, Law};
 use kestrel_link::rate_limiter::Rate;
 use kestrel_link::time::{Time, ms};
 use kestrel_shred::{Header, PAYLOAD_BYTES, Slot};
@@ -49,6 +50,8 @@ const ROOM_TO_GROW: f64 = 1.25;
 /// What some lanes leave is lent to the others, but the level takes this long to double. All lanes may have become busy
 /// at once, which their refused blocks do not show.
 const DOUBLING_TIME: Duration = ms(700);
+/// A leader heeds the grants of so many leaders before it.
+const LEADERS_HEEDED: usize = 3;
 
 /// A lane's latest block.
 #[derive(Clone, Copy, Default)]
@@ -101,6 +104,8 @@ pub struct Shares {
     is_behind: bool,
     /// That grant.
     pub(crate) median: Option<Rate>,
+    /// The other leaders that have last begun a block, the latest first.
+    leaders: Vec<ValidatorIndex>,
     /// The bytes that a lane could have sent at the level until `reviewed_at`.
     served: f64,
     reviewed_at: Time,
@@ -216,6 +221,7 @@ impl Shares {
         let (mut account, bytes) =
             (self.accounts[lane], (header.shape.data() * PAYLOAD_BYTES) as f64);
         if header.slot > account.slot || account.bytes == 0.0 {
+            self.note_leader(env, header.slot);
             account = self.begin(
                 env,
                 &account,
@@ -238,6 +244,21 @@ impl Shares {
             account.others = (header.slot, ends.min(env.now + MOST_OWED));
         }
         self.accounts[lane] = account;
+    }
+
+    fn note_leader(&mut self, env: &Env, slot: Slot) {
+        let other = env.signer(slot).ok().filter(|it| *it != env.public_key);
+        if let Some(leader) = other.and_then(|it| env.cluster.index_of(&it)) {
+            self.leaders.retain(|&it| it != leader);
+            self.leaders.insert(0, leader);
+            self.leaders.truncate(LEADERS_HEEDED);
+        }
+    }
+
+    /// The least grant among the latest other leaders. Leading takes more of a link than relaying, so links that are too slow
+    /// for a stream may show only there.
+    pub(crate) fn least_grant_of_leaders(&self, env: &Env, law: &Law) -> Option<Rate> {
+        self.leaders.iter().filter_map(|&it| law.grant_of(it, env.now, FRESH_FOR)?).min()
     }
 
     fn begin(&self, env: &Env, before: &Account, slot: Slot, began: f64) -> Account {

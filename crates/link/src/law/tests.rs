@@ -129,8 +129,15 @@ impl Rig {
             let ([sent, handled, _], out) =
                 if world.is_outward { (messages, stream) } else { (stream, messages) };
             let peer = ValidatorIndex(peer);
-            let sample =
-                Sample { sent, handled, known: handled, lag: lag_in, lag_back: None, process: 0 };
+            let sample = Sample {
+                sent,
+                handled,
+                known: handled,
+                lag: lag_in,
+                lag_back: None,
+                echoed: None,
+                process: 0,
+            };
             self.law.inward.note(self.now, peer, sample);
             let time = Head::time_of(self.now).wrapping_sub(lag_in);
             let (echo, [numbers, handled, own_numbers]) = (time.wrapping_sub(lag_out), out);
@@ -142,6 +149,7 @@ impl Rig {
             are_sets_short: world.are_sets_short || dropped > 0.2 * offered,
             is_all_wanted: offered < world.offered_mbit,
             median: None,
+            of_leaders: None,
             probes_loss: world.probed,
             slot_len: PERIOD,
             declared: Rate::mbit(1000),
@@ -364,6 +372,7 @@ fn members_without_stake_do_not_silence_the_only_peer_that_has_some() {
     let mut read = |period: u32| {
         let (now, count) = (Time(0) + PERIOD * period, 100 * period);
         let sample = Sample {
+            echoed: None,
             sent: count,
             handled: count,
             known: count,
@@ -372,7 +381,7 @@ fn members_without_stake_do_not_silence_the_only_peer_that_has_some() {
             process: 0,
         };
         (0..4).for_each(|peer| flows.note(now, ValidatorIndex(peer), sample));
-        flows.read(now, (1, 0.0), |peer| if peer.0 == 0 { 0.1 } else { 0.0 })
+        flows.read(now, (1, 0.0), |peer| if peer.0 == 0 { 0.1 } else { 0.0 }, None)
     };
     assert!((1..=5).map(&mut read).last().flatten().is_some());
 }
@@ -464,5 +473,99 @@ fn a_grant_near_the_load_ends_within_three_seconds_only_if_a_narrowed_path_expla
             rig.law.note_narrowed_path(rig.now);
         }
         assert_eq!(rig.run(World { is_heeded: false, ..CALM }, 30)[29].is_none(), has_narrowed);
+    }
+}
+
+/// A leader that hands a link a burst in each slot of 200 ms. Its peers send a receipt every 25 ms.
+#[derive(Default)]
+struct Leader {
+    law: Law,
+    now: Time,
+    link_free_at: Time,
+    /// When each datagram that is on its way arrives, when it was sent, and to whom.
+    flying: VecDeque<(Time, Time, usize)>,
+    /// For each peer, the datagrams that were sent and that have come, and the times of the latest.
+    peers: [(u32, u32, (Time, Time)); SENDERS as usize],
+}
+
+impl Leader {
+    const LINK: Rate = Rate::mbit(40);
+
+    /// Runs for so many milliseconds with bursts of so many `kilobytes`, on a `route` of that length.
+    fn run(&mut self, millis: u64, kilobytes: usize, route: Duration) {
+        for milli in 0..millis {
+            self.now = self.now + ms(1);
+            let count = if milli % 200 == 0 { kilobytes } else { usize::from(milli % 25 == 0) * 8 };
+            for peer in (0..self.peers.len()).cycle().take(count) {
+                self.law.note_sent(self.now, BYTES as usize);
+                self.link_free_at =
+                    self.link_free_at.max(self.now) + Self::LINK.time_for(BYTES as usize);
+                self.flying.push_back((self.link_free_at + route, self.now, peer));
+                self.peers[peer].0 += 1;
+            }
+            while let Some((at, sent_at, peer)) = self.flying.pop_front_if(|it| it.0 <= self.now) {
+                self.peers[peer] = (self.peers[peer].0, self.peers[peer].1 + 1, (sent_at, at));
+            }
+            for (peer, &(known, handled, (sent_at, at))) in
+                (0..).zip(&self.peers).filter(|_| milli % 25 == 24)
+            {
+                let (echo, held) = (Head::time_of(sent_at), (self.now - at).as_micros() as u32);
+                let receipt = Receipt {
+                    echo,
+                    held,
+                    numbers: handled,
+                    handled,
+                    grant: Receipt::UNLIMITED,
+                    cause: None,
+                };
+                let sample = (&receipt, Head::time_of(self.now));
+                if handled > 0 {
+                    self.law.note_receipt(self.now, ValidatorIndex(peer), sample, (known, 0));
+                }
+            }
+            if milli % 100 == 99 {
+                let given = Circumstances {
+                    are_sets_short: false,
+                    is_all_wanted: false,
+                    median: None,
+                    of_leaders: None,
+                    probes_loss: Some(0.0),
+                    slot_len: ms(200),
+                    declared: Rate::mbit(1000),
+                };
+                self.law.end_period(self.now, &given, |_| 1.0 / f64::from(SENDERS));
+            }
+        }
+    }
+
+    fn warmed() -> Self {
+        let mut leader = Self::default();
+        leader.run(6000, 60, ms(15));
+        leader
+    }
+}
+
+// Bug 2704.
+#[test]
+fn a_leader_whose_bursts_outlast_their_slots_grants_its_true_link_within_three_slots() {
+    for kilobytes in [2000, 6000] {
+        let mut leader = Leader::warmed();
+        leader.run(600, kilobytes, ms(15));
+        let carried = leader.law.grant_without_dip().expect("it should have a grant");
+        assert!(
+            (36_000_000..44_000_000).contains(&carried.0),
+            "{carried:?} after bursts of {kilobytes} kB"
+        );
+    }
+}
+
+#[test]
+fn bursts_that_drain_within_their_slots_are_no_limit_even_if_the_route_grows_as_they_begin() {
+    for route in [15, 165] {
+        let mut leader = Leader::warmed();
+        for _ in 0..20 {
+            leader.run(200, 800, ms(route));
+            assert_eq!(leader.law.grant(), None, "on a route of {route} ms");
+        }
     }
 }

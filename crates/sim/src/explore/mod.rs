@@ -58,7 +58,8 @@ pub fn explore(
     failures
 }
 
-fn failure(scenario: Scenario) -> Option<Failure> {
+/// Runs one `scenario` as the search does, and returns what is found against it.
+pub fn failure(scenario: Scenario) -> Option<Failure> {
     let options = Options { threads: Some(NonZeroUsize::MIN), events: None };
     let run = crate::run(scenario.clone(), &options, |_, _| {}).expect("drawn scenarios are valid");
     let mut report = check(&run.record);

@@ -8,7 +8,7 @@ use kestrel_check::report::Report;
 use kestrel_scenario::record::{Record, RecordEvent};
 use kestrel_scenario::scenario::Scenario;
 use kestrel_sim::Options;
-use kestrel_sim::explore::{draw, draw_with_lanes, explore};
+use kestrel_sim::explore::{draw, draw_overloaded, draw_with_lanes, explore, failure};
 
 fn simulate(text: &str, threads: usize) -> Record {
     let options = Options { threads: NonZeroUsize::new(threads), events: None };
@@ -204,13 +204,16 @@ fn the_promises_hold_in_three_hundred_random_scenarios() {
 // Bug 2704.
 #[test]
 fn the_bytes_that_are_signed_in_a_random_overload_are_on_time() {
-    let failures = explore(99..100, NonZeroUsize::MIN, |_| {});
-    assert_eq!(failures.first().map(|it| it.findings[0].to_string()), None);
+    let drawn = draw_overloaded(99).unwrap();
+    let failures =
+        [99, 1, 2, 3, 4, 5, 6, 7].map(|seed| failure(Scenario { seed, ..drawn.clone() }));
+    let first_findings =
+        failures.iter().flatten().map(|it| (it.scenario.seed, it.findings[0].to_string()));
+    assert_eq!(Vec::from_iter(first_findings), []);
 }
 
 // Bug 2704.
 #[test]
-#[should_panic(expected = "of the bytes signed under overload")]
 fn the_bytes_that_are_signed_in_one_of_the_hardest_random_overloads_are_on_time() {
     let failures = explore(7100289..7100290, NonZeroUsize::MIN, |_| {});
     assert_eq!(failures.first().map(|it| it.findings[0].to_string()), None);
