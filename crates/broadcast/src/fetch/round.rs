@@ -46,6 +46,9 @@ const FEW_DOUBTFUL: usize = 16;
 /// A block that the client has just named goes ahead of other doubtful ones for this long, which is several rounds.
 const NEW_FOR: Duration = ms(300);
 
+/// A doubtful block keeps its place in line until it has had so many setbacks.
+const UNLUCKY_SETBACKS: u32 = 3;
+
 /// A peer cuts its answers short while more than this many wait for its store.
 const STRETCHES_PER_ROUND: usize = 2;
 
@@ -196,14 +199,14 @@ impl<'a> Round<'a> {
                 || self.requests.is_hopeless(RequestKey::Shreds(last.slot, last.set)))
     }
 
-    /// Those that were never asked for go first, and the others by how long ago they were. Those that have just been named
-    /// lead, so that no backlog holds up a new call. The oldest slots follow, since peers will forget those first.
+    /// Those that have had few setbacks go first, and the others by how long ago they were asked for. Those that have just been
+    /// named lead, so that no backlog holds up a new call. The oldest slots follow, since peers will forget those first.
     fn line_up_doubtful(&self) -> Vec<Want> {
         let wants = self.plan.wants.iter().copied();
         let mut doubtful = Vec::from_iter(wants.filter(|want| self.is_doubtful(want)));
         let is_new = |want: &Want| self.env.now < want.named_at + NEW_FOR;
         doubtful.sort_by_cached_key(|want| {
-            (self.sent_at(want), Reverse(is_new(want).then_some(want.named_at)), want.block.slot)
+            (self.failed_at(want), Reverse(is_new(want).then_some(want.named_at)), want.block.slot)
         });
         if doubtful.len() > FEW_DOUBTFUL {
             doubtful.iter_mut().for_each(|want| want.headers_from = want.block.slot);
@@ -211,10 +214,11 @@ impl<'a> Round<'a> {
         doubtful
     }
 
-    /// When the last set of a block, or its header, was last asked for.
-    fn sent_at(&self, want: &Want) -> Option<Time> {
+    /// When the last set of a block, or its header, was last asked for, if that has failed too often for bad luck.
+    fn failed_at(&self, want: &Want) -> Option<Time> {
         let Step { slot, set, .. } = Step::last_set_of(want.block);
-        let sent_at = |key| self.requests.sent_at(key);
+        let has_failed = |key| self.requests.setbacks(key) >= UNLUCKY_SETBACKS;
+        let sent_at = |key| self.requests.sent_at(key).filter(|_| has_failed(key));
         sent_at(RequestKey::Headers(slot, set)).max(sent_at(RequestKey::Shreds(slot, set)))
     }
 
