@@ -185,7 +185,7 @@ impl Store {
 
     /// Whether what is above the root crowds the disk of a store that may forget, if that has changed since the last call.
     /// Forgetting cannot free it, so blocks that do not connect should then be left to the peers. It does so once the
-    /// witnesses or such blocks have their share, or the forks take as much as is free. With an archive, ask the archiver.
+    /// witnesses or such blocks have their share, the forks take as much as is free, or little is free at all. With an archive, ask the archiver.
     pub fn take_crowding(&mut self) -> Option<bool> {
         let (shared, writer) = (&self.reader.shared, self.writer.lock());
         writer.log.may_forget().then_some(())?;
@@ -194,10 +194,12 @@ impl Store {
         let has_orphans =
             writer.log.fullness.lock().have_orphans_their_share(&state, COMMITS_OF_A_BLOCK);
         drop(state);
-        let space = (taken > 0).then(|| shared.folder.disk.space(&shared.folder.path)).flatten();
+        // Orphans may come many at once, so they need room for twice their share before the first is taken.
+        let needed = taken.max(2 * writer.log.fullness.lock().for_orphans().unwrap_or(0));
+        let space = shared.folder.disk.space(&shared.folder.path);
         let is_crowded = has_orphans
             || !writer.log.admits_witness()
-            || space.is_some_and(|it| it.free_bytes <= taken);
+            || space.is_some_and(|it| it.free_bytes <= needed);
         (std::mem::replace(&mut self.is_crowded, is_crowded) != is_crowded).then_some(is_crowded)
     }
 

@@ -248,3 +248,19 @@ fn forgotten_small_blocks_give_back_their_space_although_the_root_shares_their_s
     apply(&mut frail.store, &[Write::Forget(Slot(199))]);
     assert!(used(&frail) < before * 3 / 4, "no space has come back");
 }
+
+// Bug 3300.
+#[test]
+fn a_nearly_full_disk_that_forgets_is_crowded_even_before_it_has_a_fork() {
+    let (mut frail, blocks) = (Frail::new(), chain(0..200, None, SET));
+    frail.disk.machine().capacity = Some(4 << 20);
+    frail.store.expect_forgetting();
+    let mut rooted = blocks.chunks(1).take_while(|block| {
+        store_rooted(&mut frail.store, block);
+        used(&frail) < 3_900_000
+    });
+    let last = rooted.by_ref().last().unwrap()[0].info.block;
+    assert_eq!(frail.store.take_crowding(), Some(true));
+    apply(&mut frail.store, &[Write::Forget(last.slot)]);
+    assert_eq!(frail.store.take_crowding(), Some(false));
+}
