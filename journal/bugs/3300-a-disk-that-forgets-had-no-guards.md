@@ -25,3 +25,10 @@ On the explorer's disks of 1 to 1.6 MB, 8 of the 400 seeds from 18691697677192 o
 - Final blocks that take the reserve come faster than the sweeper seals, and it seals nothing before the first call to forget. So they all shared the root's segment. The writer now seals a starved segment after a root, once it has a quarter of its size.
 
 `a_burst_of_final_blocks_that_has_spent_the_reserve_comes_back_with_the_first_call_to_forget` fails without either fix. While the disk is full, each seal costs a file and a checkpoint.
+
+A third cause showed on fresh seeds. When a full disk came out of its fault, one batch brought more orphans than their share. So a disk also counts as crowded while only an eighth of its room is free.
+The test is `a_nearly_full_disk_that_forgets_is_crowded_even_before_it_has_a_fork`. A node that forgets now makes its `fstatvfs` even if it holds no fork.
+
+**What is left.** Of those 400 seeds and 300 fresh ones, one stays behind, 18691697677439, which was not traced. In four a disk fault stays during a halt, such as 18691697677233 and 18691697677429.
+Those two hold only their root and 4 or 21 forks, which keep their segments, while over half of the disk is reserve. A new root frees forks, and copying kept blocks forward would free the rest of their segments.
+Any change of the store changes a seed's story, so these counts are rates, and say little of single seeds. `a_few_small_forks_that_share_the_segments_of_forgotten_blocks_leave_room_during_a_halt` is expected to fail.

@@ -58,10 +58,7 @@ impl Ledger {
     pub fn is_gone(&self, link: &Link, slot: Slot) -> bool {
         let (lanes, lane) = (link.env.lanes(), link.env.lanes().lane_of(slot));
         let mut lost_from = self.records.instructions.lost_from.iter();
-        self.has_forgotten(slot)
-            || lost_from.any(|&it| lanes.lane_of(it) == lane && it <= slot)
-            // A replay cannot begin later than a slot that the client has chosen to keep.
-            || self.has_forgotten(lanes.place(Slot(0), lane)) && slot >= self.first_to_fill(link)
+        self.has_forgotten(slot) || lost_from.any(|&it| lanes.lane_of(it) == lane && it <= slot)
     }
 
     /// The first place that the client wants filled in, and that not every lane has forgotten.

@@ -264,3 +264,24 @@ fn a_nearly_full_disk_that_forgets_is_crowded_even_before_it_has_a_fork() {
     apply(&mut frail.store, &[Write::Forget(last.slot)]);
     assert_eq!(frail.store.take_crowding(), Some(false));
 }
+
+// Bug 3300.
+#[test]
+#[should_panic(expected = "the disk stays full")]
+fn a_few_small_forks_that_share_the_segments_of_forgotten_blocks_leave_room_during_a_halt() {
+    let (mut frail, blocks) = (Frail::new(), chain(0..200, None, 2000));
+    frail.disk.machine().capacity = Some(1_200_000);
+    frail.store.expect_forgetting();
+    let mut forks = chain(1000..1200, None, 100).into_iter();
+    let mut last = Slot(0);
+    for three in blocks.chunks(3) {
+        let own = three.iter().flat_map(Block::writes).chain([root(three)]);
+        let writes = Vec::from_iter(own.chain(forks.next().unwrap().writes()));
+        if !writes.chunks(1).all(|it| frail.store.apply(it)[0].is_ok()) {
+            break;
+        }
+        last = three[2].info.block.slot;
+    }
+    apply(&mut frail.store, &[Write::Forget(last)]);
+    assert!(frail.store.apply(&[Write::Trial(SET)])[0].is_ok(), "the disk stays full");
+}

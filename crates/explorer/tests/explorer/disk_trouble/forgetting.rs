@@ -178,9 +178,9 @@ fn no_replay_passes_over_a_forgotten_block_in_silence() {
     }
 }
 
-// Bug 3640. The recovery of a live copy leaves a node in this state.
+// Bug 3640. Its first fix took this node for a recovered one.
 #[test]
-fn no_replay_passes_over_the_blocks_that_a_node_which_has_forgotten_is_still_to_fill_in() {
+fn a_replay_from_slot_zero_accepts_the_start_of_a_late_joiner_that_forgets_and_fills_in() {
     let mut net = Net::with_blocks_of(ScheduleKind::Consensus, 100);
     (net.limit_bytes, net.may_forget, net.is_cut_off) = (None, true, true);
     net.processes.clear();
@@ -202,15 +202,28 @@ fn no_replay_passes_over_the_blocks_that_a_node_which_has_forgotten_is_still_to_
     net.wait(5);
     net.call(node.forget_before(chain[1].slot)).unwrap();
     net.call(node.fill_from(chain[1].slot)).unwrap();
-    let mut from_zero = net.call(node.subscribe(Some(Slot(0)))).unwrap();
-    assert_eq!(net.call(from_zero.next()).err(), Some(Error::BeforeStart { slot: Slot(0), start }));
+    let from_zero = net.call(node.subscribe(Some(Slot(0)))).unwrap();
+    assert_eq!(verdicts(&mut net, from_zero, start), Ok(vec![Event::Rooted(start)]));
 }
 
 // Bug 3640.
 #[test]
 fn no_replay_passes_over_the_blocks_that_the_copy_of_a_node_which_had_never_forgotten_lacks() {
+    replay_a_recovered_copy(false);
+}
+
+// Bug 3640.
+#[test]
+fn no_replay_passes_over_the_blocks_that_a_node_which_has_forgotten_is_still_to_fill_in() {
+    replay_a_recovered_copy(true);
+}
+
+fn replay_a_recovered_copy(has_forgotten: bool) {
     let mut net = with_small_disk(100, BLOCK_BYTES);
     let chain = grow(&mut net, 30);
+    let first = if has_forgotten { chain[0].slot } else { Slot(0) };
+    let node = net.handles().remove(TROUBLED);
+    net.call(node.forget_before(first)).unwrap();
     net.is_cut_off = true;
     net.processes.pop();
     net.disk().machine().image.lose(Path::new("/data/segments/0000000001"));
@@ -235,7 +248,7 @@ fn no_replay_passes_over_the_blocks_that_the_copy_of_a_node_which_had_never_forg
     net.is_cut_off = false;
     net.call(node.fill_from(Slot(0))).unwrap();
     net.wait(20);
-    let events = net.call(node.subscribe(Some(Slot(0)))).unwrap();
+    let events = net.call(node.subscribe(Some(first))).unwrap();
     let told = verdicts(&mut net, events, chain[29]).unwrap();
     assert!(chain.iter().all(|&it| told.contains(&Event::Rooted(it))), "{told:?}");
 }
