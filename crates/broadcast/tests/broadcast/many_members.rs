@@ -3,10 +3,10 @@
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 
-use kestrel_protocol::{Message, RelayMapId};
+use kestrel_protocol::{Message, Nonce, RelayMapId, ValidatorIndex};
 use kestrel_shred::Slot;
 
-use crate::net::{Net, Sent, bytes, file, key};
+use crate::net::{Net, Sent, bytes, file, key, ms};
 use crate::traffic::{announced_map, assignment, first_wave_map, message};
 
 const NODES: usize = 90;
@@ -158,15 +158,26 @@ fn a_leader_of_hundreds_repeats_its_map_only_to_the_heads_unless_blocks_come_who
 }
 
 #[test]
-fn the_calls_that_end_just_before_a_map_do_not_raise_the_loss_that_it_is_made_for() {
-    let mut net = Net::of(400);
-    (net.loss, net.distance) = (0.15, distance);
-    let losses = [2, 4, 6].map(|slot| {
-        net.run_to_slot(slot);
-        net.run(340);
-        net.with(0, |node, _| node.link().out.peers.loss().unwrap())
+fn the_lost_calls_that_end_just_before_a_map_do_not_raise_the_loss_that_it_is_made_for() {
+    let (mut net, peer) = (Net::of(2), ValidatorIndex(1));
+    let loss = net.with(0, |node, mut now| {
+        let peers = &mut node.link_mut().out.peers;
+        // Among 2,000 members at a loss of 15%, 560 calls need a second probe, and those end last.
+        let early = (0..1000).map(|nth| (false, nth % 25 < 7));
+        for (is_call, is_lost) in early.chain([(true, true); 560]) {
+            for probe in 0..=u8::from(is_lost) {
+                now = now + ms(1);
+                peers.note_probe(peer, Nonce::at(now), None);
+                if is_call && probe == 0 {
+                    peers.note_burst(peer);
+                }
+            }
+            let answer = (Nonce::at(now), peers.challenge(peer, Nonce::at(now)));
+            assert!(peers.answered(now, peer, true, answer, None));
+        }
+        peers.loss().unwrap()
     });
-    assert!((0.13..0.17).contains(&(losses.iter().sum::<f64>() / 3.0)), "{losses:?}");
+    assert!((0.14..0.16).contains(&loss), "{loss}");
 }
 
 #[test]
