@@ -45,6 +45,7 @@ The machine was crowded, and the new build was one for development. Nodes declar
 
 | case | before | after |
 | --- | --- | --- |
+| the declared link alone, with no core idle | 97, 96, 97 | 96, 99, 93; once 107 on freer cores |
 | an undeclared bottleneck of 100 Mbit/s, 5 ms | 11.5, 10.6, 10.6 | 10.5, 10.0, 10.0 |
 | 15% loss, 50 ms, with the change for [bug 3103](bugs/3103-reordering-passed-for-loss.md) | 24.0, 22.0, 11.9, 21.6 | 21.0, 20.3, 19.4, 19.1 |
 | 15% loss, 300 ms | 3.3 | 3.2 |
