@@ -4,7 +4,7 @@
 //! Every member works out that circle, and takes its own run of the indices. No two then send the same shred.
 //!
 //! Members seldom lose only their way out, but often crash together. So while several are silent, each is sent only what
-//! its first wave may have left short.
+//! a first wave under a relay map may have left short.
 
 use kestrel_link::cluster::epoch::ValidatorIndex;
 use kestrel_shred::Header;

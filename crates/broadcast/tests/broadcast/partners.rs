@@ -462,6 +462,23 @@ fn members_that_fall_silent_together_are_pushed_little_and_still_get_their_block
     assert!(pushed < waves, "{pushed} pushes beside {waves} shreds of waves");
 }
 
+// Bug 3821.
+#[test]
+fn a_member_that_cannot_send_needs_no_feeder_although_others_are_silent_too() {
+    const SILENT: Range<usize> = 36..40;
+    let mut file = partnered(40, 40);
+    file.protocol.stripes = Some(true);
+    let mut net = Net::new(file);
+    net.chain(0..5, 10);
+    lose(&mut net, |from, to, body| {
+        SILENT.contains(&from) || (SILENT.contains(&to) && first_wave_shred(body).is_some())
+    });
+    net.chain(5..35, 10);
+    let blocks = net.chain(35..38, 200_000);
+    net.run(1000);
+    assert!(blocks.iter().all(|&it| net.nodes[39].completed(it) == Some(false)));
+}
+
 // Bug 400.
 #[test]
 #[should_panic(expected = "nobody else pushes")]
