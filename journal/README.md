@@ -177,6 +177,7 @@ A *tester* or a *second reader* in these pages is a language model that did not 
 | [where-the-time-goes](where-the-time-goes.md) | What is a block waiting for among 2,000 real validators, and how far is that from the limit? |
 | [full-size](full-size.md) | What do 2,000 real validators carry, and should a leader wait to fill jumbo datagrams? |
 | [fewer-datagrams](fewer-datagrams.md) | Which datagrams does a block take, and how are jumbo ones filled? |
+| [slow-leaders](slow-leaders.md) | What does a leader on a slow machine send besides its block, and what can it be spared? |
 | [many-machines](many-machines.md) | Do 250 machines carry full blocks, and 2,000 real validators sixteen lanes? |
 | [trials](trials.md) | What did the last check of the promises, the fuzzers and the breakages find? |
 | [last-check](last-check.md) | Which promises of 0.3.0 hold under overlapping faults, on fresh seeds and in the fuzzer? |
