@@ -136,13 +136,11 @@ fn leaves_replace_a_feeder_that_lags() {
 }
 
 #[test]
-fn nodes_relay_and_keep_their_duty_once_their_witnesses_have_said_that_all_lag() {
+fn no_node_stops_relaying_or_loses_its_duty_while_all_lag_alike() {
     let mut net = with_queues(Net::new(relayed()));
-    stream(&mut net, 3..8, 0..NODES);
-    let before_any_answer = count(&net, Counter::ShedShreds);
-    stream(&mut net, 8..12, 0..NODES);
+    stream(&mut net, 3..12, 0..NODES);
     assert!(count(&net, Counter::LaggingPeriods) > 0);
-    assert_eq!(count(&net, Counter::ShedShreds), before_any_answer);
+    assert_eq!(count(&net, Counter::ShedShreds), 0);
     assert!(
         first_wave_map(&mut net, 13).members[1..].iter().filter(|it| !it.may_relay()).count() < 3
     );

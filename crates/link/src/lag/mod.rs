@@ -41,9 +41,11 @@ const MOST_INDISPENSABLE: usize = 8;
 /// Queues are about if members with this share of the voice lag.
 const SOME: f64 = 0.05;
 
-/// Whether `lag` stands out beside the `usual` one. Where all are overloaded, the bursts make one node's twice another's.
+/// A lag stands out if it is this many times the usual one. Where all are overloaded, bursts make one node's twice another's.
+const FAR: u32 = 4;
+
 fn far_exceeds(lag: Duration, usual: Duration) -> bool {
-    lag > (4 * usual).max(2 * STANDING_QUEUE)
+    lag > (FAR * usual).max(2 * STANDING_QUEUE)
 }
 
 /// A question to a witness.
@@ -71,6 +73,8 @@ pub struct Lags {
     /// The witnesses' median, and whether at least half of them have lagged under half as long as this node.
     usual: Duration,
     is_alone: bool,
+    /// The same for a part in [`FAR`]. Both go by this node's delay when it asked, since theirs may have grown as much since.
+    is_far: bool,
 }
 
 /// This node.
@@ -94,12 +98,12 @@ impl Lags {
 
     /// Whether this node has lately lagged far more than most of the stake.
     pub fn has_stood_out(&self, now: Time) -> bool {
-        self.is_alone && far_exceeds(self.peak(now), self.usual)
+        self.is_far && far_exceeds(self.peak(now), self.usual)
     }
 
     /// Whether it does so now.
     pub fn stands_out(&self, now: Time) -> bool {
-        self.is_alone && far_exceeds(self.own(now), self.usual)
+        self.is_far && far_exceeds(self.own(now), self.usual)
     }
 
     /// Whether it is to drop what it owes others, which would come too late and hold up what it is owed. The other relays
@@ -149,18 +153,17 @@ impl Lags {
             self.questions.retain(|it| !it.is_early);
         }
         let answers = || self.questions.iter().filter_map(|it| Some((it.own, it.answer?)));
-        let far_less = answers().filter(|&(own, theirs)| own > 2 * theirs).count();
         let median = weighted_quantile(answers().map(|it| (it.1, 1)), 2);
         self.usual = median.unwrap_or_default();
-        self.is_alone = match median {
-            Some(_) => 2 * far_less >= answers().count(),
-            None => {
-                let is_overdue = |it: &Question| now >= it.nonce.time() + PATIENCE;
-                let is_growing =
-                    self.periods.get(1).is_some_and(|it| self.periods[0].1 > it.1 + STEPS.0);
-                self.questions.front().is_some_and(is_overdue) && (is_growing || self.is_alone)
-            }
+        let is_overdue = |it: &Question| now >= it.nonce.time() + PATIENCE;
+        let is_growing = self.periods.get(1).is_some_and(|it| self.periods[0].1 > it.1 + STEPS.0);
+        let is_unheard =
+            self.questions.front().is_some_and(is_overdue) && (is_growing || self.is_alone);
+        let exceeds_half = |times: u32| {
+            let exceeded = answers().filter(|&(own, theirs)| own > times * theirs).count();
+            median.map_or(is_unheard, |_| 2 * exceeded >= answers().count())
         };
+        (self.is_alone, self.is_far) = (exceeds_half(2), exceeds_half(FAR));
     }
 }
 
