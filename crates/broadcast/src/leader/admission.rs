@@ -205,13 +205,15 @@ impl Admission {
     }
 
     /// Whether a leader that knows no limit should see its earlier blocks arrive first. They are in its own queue, which would
-    /// hold up this one as long, or they are overdue where other leaders have found a limit.
+    /// hold up this one as long, or they are overdue where other leaders have found a limit. Those may lie, so it must see a delay.
     fn awaits_earlier(&self, env: &Env, out: &Outputs, shared: &Shared) -> bool {
-        let is_queued = out.law.is_delayed() && out.law.backlog(env.now) > SHORT_WAIT;
+        let is_queued = out.law.backlog(env.now) > SHORT_WAIT;
         let overdue_for = env.now - (shared.unconfirmed_since + CONFIRMED_WITHIN);
         let is_overdue =
             || !overdue_for.is_zero() && overdue_for > round_trip_to_heads(env, out, self.slot);
-        !self.links.is_limited() && (is_queued || (out.law.are_leaders_full() && is_overdue()))
+        !self.links.is_limited()
+            && out.law.is_delayed()
+            && (is_queued || (out.law.are_leaders_full() && is_overdue()))
     }
 
     /// The most sets in a batch. They all arrive only as it ends, and none is signed long before it can leave.

@@ -107,6 +107,7 @@ pub(super) struct Uplink {
     peak: Rate,
     /// The rate that is known to have arrived, as of each of the latest periods.
     arrived: VecDeque<Rate>,
+    just_arrived: Option<Rate>,
     /// When all that has been sent will have left, and when receipts last corrected that.
     empty_at: Time,
     read_at: Time,
@@ -128,6 +129,11 @@ impl Uplink {
     pub(super) fn most_arrived(&self, now: Time) -> Option<Rate> {
         let most = self.arrived.iter().copied().max();
         most.filter(|it| it.0 > 0 && now < self.read_at + LONGEST_SILENCE)
+    }
+
+    /// What has arrived as of the latest period, without the peaks, which may be too high.
+    pub(super) fn just_arrived(&self) -> Option<Rate> {
+        self.just_arrived
     }
 
     /// Notes so many `bytes`, with which those sent come to this `total`.
@@ -167,6 +173,7 @@ impl Uplink {
             (time > 0.0).then(|| Rate((8.0 / time) as u64))
         });
         self.arrived.push_front(all.max(queued).max(peak).unwrap_or_default());
+        self.just_arrived = all.max(queued);
         self.arrived.truncate(LONGEST_WINDOW);
         let left = |arrived: Rate| arrived.times(1.0 / (1.0 - path_loss));
         self.peak = peak.map(left).unwrap_or_default();
