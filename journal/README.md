@@ -48,6 +48,7 @@ A *tester* or a *second reader* in these pages is a language model that did not 
 | [standing-maps](standing-maps.md) | Why does a relay map not stand for several slots? |
 | [law](law.md) | How should one law decide how much is sent, and what did it take to pass the tests of the detectors that it replaced? |
 | [lag](lag.md) | How are slow machines found and spared, and what does each lever gain? |
+| [uplink-and-fresh-leaders](uplink-and-fresh-leaders.md) | Why did each new leader flood its own link, and how does it measure that? |
 | [signing-under-overload](signing-under-overload.md) | Why were signed blocks late under the law, and what may a lane owe? |
 | [uplink](uplink.md) | Where does a vote wait, and can a node learn the rate of its own link? |
 | [failure at peak](failure-at-peak.md) | What does one node's trouble cost the others at 80% of the capacity? |

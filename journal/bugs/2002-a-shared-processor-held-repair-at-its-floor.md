@@ -35,3 +35,6 @@ Two later runs of the sixteen transports at 24 MB/s, with a release build on fiv
 
 **The loss is now reported.** A transport fetched such a block in silence for as long as its client waited. It now names the slot in its status as `unserved_slot` after 10 s, and warns in its log, as a full node does.
 The test is `a_transport_reports_a_block_that_it_fetches_and_no_peer_has`. It names one slot at a time, and only of blocks that the client has asked for. It does not catch up any faster.
+
+**Later.** `a_transport_fetches_first_what_its_peers_will_forget_first` failed on 4 random streams of 12. A block that had been asked for once in vain went behind all that had not been asked for.
+It now keeps its place until its third setback, and all 12 pass.

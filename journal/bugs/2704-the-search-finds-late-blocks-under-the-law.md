@@ -38,4 +38,10 @@ In seed 228 with lanes, six nodes of nine are down, one of the other three lies,
 So both miss 99% on three seeds of eight. The test is unchanged. The new draw was taken out for equal stakes, where silent keys are not cheap, so a node has its old stream there.
 That fixes nothing of this bug. The next change to the draws will meet it again, with a chance of three in eight.
 A second reader objects that this amounts to choosing the seed, and that equal stakes lose the skipping of silent peers by it. Both are true. Seed 287 of the search failed too without it, with 82.3%.
-Once this bug is fixed, `is_even` in `evidence/spread.rs` should go, and the test should run all eight seeds.
+
+## New leaders began blind
+
+That scenario's cause was that each new leader flooded its own link for a second, and then granted up to six times the link. [The changes and their figures](../uplink-and-fresh-leaders.md) have their own page.
+The test runs all eight streams, three of which failed before, and equal stakes no longer have a draw of their own.
+
+**The bug stays open.** Six of 94 fresh overloads miss 99%, against 11 of 110 others before. Seed 7100289 has 97 to 100% by its stream, and keeps its mark.

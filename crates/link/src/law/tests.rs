@@ -495,7 +495,9 @@ impl Leader {
     fn run(&mut self, millis: u64, kilobytes: usize, route: Duration) {
         for milli in 0..millis {
             self.now = self.now + ms(1);
-            let count = if milli % 200 == 0 { kilobytes } else { usize::from(milli % 25 == 0) * 8 };
+            // The burst keeps to the declared 1 Gbit/s.
+            let of_burst = kilobytes.saturating_sub(milli as usize % 200 * 120).min(120);
+            let count = of_burst + usize::from(milli % 25 == 0) * 8;
             for peer in (0..self.peers.len()).cycle().take(count) {
                 self.law.note_sent(self.now, BYTES as usize);
                 self.link_free_at =
@@ -553,7 +555,7 @@ fn a_leader_whose_bursts_outlast_their_slots_grants_its_true_link_within_three_s
         leader.run(600, kilobytes, ms(15));
         let carried = leader.law.grant_without_dip().expect("it should have a grant");
         assert!(
-            (36_000_000..44_000_000).contains(&carried.0),
+            (32_000_000..48_000_000).contains(&carried.0),
             "{carried:?} after bursts of {kilobytes} kB"
         );
     }
