@@ -56,7 +56,7 @@ Neither change was measured alone. Under stripes the first broke a promise, and 
 - **Waiting for three witnesses** took 700 ms, by when the queue had overflowed: 93.6, 85.1 and 97.8%, without the leader's part. Asking ten at the first sign, and going by the first answer or by none, took two seeds from 99.7 and 94.5% to 99.98 and 95.1%.
 - **Standing out without an answer** made all nodes shed when all routes grew ([3820](bugs/3820-longer-routes-made-relays-shed.md)). A test of mine had shown shedding among nodes that all lagged. I eased it, and a second reader caught that. It is strict again.
 - **Twice the median is too little** in an overload of all, where bursts differ as much. It is four times.
-- **Shedding among four nodes** lowered what overloaded lanes delivered from 0.96 to 0.87 of their capacity. Without it they deliver 0.93.
+- **Shedding among four nodes** lowered what overloaded lanes delivered from 0.96 to 0.87 of their capacity. Without it they deliver 0.93. Steady jitter also passed for a lag among so few, so up to eight members now have no signal at all.
 - **No pushes at all** for a node that stands out did about as well as later pushes. A slow rate for 5 s afterwards mattered more.
 - **A memory of 15 s, a threshold of 30 or 40 ms, and 3 s before every blind push** gained nothing clear on two or three seeds.
 

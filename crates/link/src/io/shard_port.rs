@@ -64,7 +64,7 @@ impl LinkView {
             link_rate: out.link_rate(env),
             shreds_in_a_datagram: out.sizes.shreds_in_a_datagram(),
             nothing_spare_until: out.has_nothing_spare_until(env),
-            sheds: out.lags.sheds(env),
+            sheds: out.lags.stands_out(env.now),
             paths: (0..).map(ValidatorIndex).zip(out.peers.confirmed_until()).map(path).collect(),
         }
     }

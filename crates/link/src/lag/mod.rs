@@ -36,7 +36,7 @@ const STEPS: (Duration, Duration) = (ms(12), ms(2000));
 const WITNESSES: (usize, Duration) = (10, ms(1000));
 /// It waits this long for their first answer, and then asks them again.
 const PATIENCE: Duration = ms(150);
-/// Among so few members with stake, each has more of a set than a first wave can spare.
+/// Among so few members with stake no node has a lag. None of them can be spared, and jitter sways the median of their flows.
 const MOST_INDISPENSABLE: usize = 8;
 /// Queues are about if members with this share of the voice lag.
 const SOME: f64 = 0.05;
@@ -104,13 +104,6 @@ impl Lags {
     /// Whether it does so now.
     pub fn stands_out(&self, now: Time) -> bool {
         self.is_far && far_exceeds(self.own(now), self.usual)
-    }
-
-    /// Whether it is to drop what it owes others, which would come too late and hold up what it is owed. The other relays
-    /// make up for that only if it is one of many.
-    pub fn sheds(&self, env: &Env) -> bool {
-        self.stands_out(env.now)
-            && env.cluster.epoch_at(env.now).staked().len() > MOST_INDISPENSABLE
     }
 
     /// By how much this node's lag now exceeds the usual one.
@@ -243,7 +236,8 @@ impl Lags {
 impl Outputs {
     /// Takes the delay of the period that the law has just ended, and asks witnesses if that is a lag.
     pub fn measure_lag(&mut self, env: &Env) {
-        if let Some(delay) = self.law.inward_delay() {
+        let are_many = env.cluster.epoch_at(env.now).staked().len() > MOST_INDISPENSABLE;
+        if let Some(delay) = self.law.inward_delay().filter(|_| are_many) {
             self.note_delay(env, delay);
         }
     }
