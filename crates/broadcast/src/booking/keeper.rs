@@ -231,6 +231,11 @@ impl Keeper {
                 out.send_message(env, from, &Message::Keeping(challenge, answer));
             }
             Keeping::Recalled(share, told) => {
+                // The answer counts only together with how far its sender's bookings reach, which the roll tells.
+                if self.standing.roll_call.as_ref().is_none_or(|it| !it.has_heard(&key)) {
+                    self.standing.roll_call.iter_mut().for_each(RollCall::hurry);
+                    return Err(DropReason::Unsolicited);
+                }
                 let recovery = self.standing.recovery.as_mut();
                 let is_asked =
                     recovery.is_some_and(|it| it.hear(env, key, challenge, (share, told)));

@@ -16,6 +16,7 @@ use kestrel_shred::{PublicKey, Slot};
 use super::LAPSE;
 use super::file::KeptLine;
 use super::keepers::{Keepers, epochs_with_bookings};
+use super::roll::RollCall;
 use super::rounds::{BATCH, BATCH_GAP, Rounds, cannot_answer};
 
 /// What is added to the wait, for clocks that run at different rates.
@@ -42,6 +43,8 @@ pub(super) struct Recovery {
     /// Each of these has at most one entry for each member of each epoch that has been held.
     queue: VecDeque<Share>,
     inquiries: BTreeMap<Share, Inquiry>,
+    /// For each leader of which this process has learnt a share, the last slot that those who told it know of.
+    last_told: BTreeMap<PublicKey, Slot>,
 }
 
 /// How far a recovery has got, which outlasts a restart. It has at most four entries for each member of each epoch.
@@ -59,14 +62,6 @@ impl Progress {
     pub(super) fn has_learnt(&self, share: Share) -> bool {
         self.learnt.contains(&share)
             || self.reach.get(&share.leader).is_some_and(|&it| share.epoch > it)
-    }
-
-    /// Notes that the peers know of no slot after `last`, and returns whether that was news. It holds only for the
-    /// leaders of which a share has been learnt, since those who know another's slots may not have been heard.
-    pub(super) fn note_reach(&mut self, last: Slot) -> bool {
-        let before = self.reach.len();
-        self.learnt.iter().for_each(|it| _ = self.reach.entry(it.leader).or_insert(last));
-        self.reach.len() > before
     }
 
     pub(super) fn has_word(&self, share: Share, member: PublicKey) -> bool {
@@ -106,20 +101,31 @@ struct Inquiry {
 
 impl Recovery {
     pub(super) fn new(now: Time) -> Self {
-        let (from, (progress, queue, inquiries)) = (now + LAPSE + SLACK, Default::default());
-        Self { from, wake_at: from, progress, queue, inquiries }
+        let (from, (progress, queue, inquiries, last_told)) =
+            (now + LAPSE + SLACK, Default::default());
+        Self { from, wake_at: from, progress, queue, inquiries, last_told }
     }
 
-    /// The shares that may still be booked, and have not been learnt. This node's own are among them.
+    /// The shares that may still be booked, and have not been learnt.
     pub(super) fn lacking(&self, env: &Env) -> impl Iterator<Item = Share> {
-        let all = epochs_with_bookings(env).flat_map(|epoch| {
-            let leaders = epoch.members().iter().filter(|it| it.books_slots && it.stake > 0);
-            leaders.map(|it| Share {
-                leader: *env.cluster.key(it.index),
-                epoch: epoch.spec().first_slot,
-            })
-        });
-        all.filter(|&it| !self.progress.has_learnt(it))
+        open_shares(env).filter(|&it| !self.progress.has_learnt(it))
+    }
+
+    /// Notes that witnesses know of no slot after `last`, and returns whether that was news. It holds only for a leader
+    /// of which a share has been learnt from members that know of none either, however little stake they have.
+    pub(super) fn note_reach(&mut self, last: Slot) -> bool {
+        let (before, reach) = (self.progress.reach.len(), &mut self.progress.reach);
+        for (leader, _) in self.last_told.extract_if(.., |_, told| *told <= last) {
+            reach.entry(leader).or_insert(last);
+        }
+        reach.len() > before
+    }
+
+    /// Whether nothing is left to learn of any leader, in the epochs that are held or in later ones.
+    pub(super) fn is_complete(&self, env: &Env) -> bool {
+        let progress = &self.progress;
+        open_shares(env)
+            .all(|it| progress.has_learnt(it) && progress.reach.contains_key(&it.leader))
     }
 
     /// Puts a share first, since its leader is waiting.
@@ -151,6 +157,7 @@ impl Recovery {
         &mut self,
         env: &Env,
         out: &mut Outputs,
+        call: Option<&RollCall>,
         is_damaged: bool,
     ) -> Vec<(Share, Verdict)> {
         if env.now < self.from {
@@ -169,6 +176,8 @@ impl Recovery {
                 learnt.extend(new.map(|it| (share, verdict(it.1))));
                 return env.now < inquiry.rounds.began + TURN;
             };
+            let last = inquiry.last_told((env, out), (leader, share.epoch), &told, call);
+            self.last_told.insert(share.leader, last);
             self.progress.learnt.insert(share);
             self.progress.words.retain(|it| it.0 != share);
             learnt.push((share, told));
@@ -200,6 +209,15 @@ impl Recovery {
             }
         }
     }
+}
+
+/// The shares that may still be booked. This node's own are among them.
+fn open_shares(env: &Env) -> impl Iterator<Item = Share> {
+    epochs_with_bookings(env).flat_map(|epoch| {
+        let leaders = epoch.members().iter().filter(|it| it.books_slots && it.stake > 0);
+        leaders
+            .map(|it| Share { leader: *env.cluster.key(it.index), epoch: epoch.spec().first_slot })
+    })
 }
 
 /// The leader of a share whose epoch is still held.
@@ -234,6 +252,35 @@ impl Inquiry {
         all.filter(move |(from, told)| {
             is_stuck && told.is_sound && [*from, env.public_key].contains(&share.leader)
         })
+    }
+
+    /// The last slot that the leader knows of, or the keepers that `verdict` cannot do without. Those that name the
+    /// earliest are counted first, so a liar is left out unless its silence would have prevented the verdict.
+    fn last_told(
+        &self,
+        (env, out): (&Env, &Outputs),
+        (leader, epoch): (ValidatorIndex, Slot),
+        verdict: &Verdict,
+        call: Option<&RollCall>,
+    ) -> Slot {
+        let (keepers, unknown) = (Keepers::new(env, Some(leader), epoch), Slot(u64::MAX));
+        let said = |it| call?.last_slot_of(env.cluster.key(it));
+        let is_mute = |it| Some(it) == env.me || cannot_answer(out, it);
+        let counted = |(it, weight)| match self.answers.get(env.cluster.key(it)) {
+            Some(told) if told.is_sound || !verdict.is_of_keepers => Some((said(it)?, weight)),
+            _ => (!verdict.is_of_keepers && is_mute(it)).then_some((Slot(0), weight)),
+        };
+        let mut counted = Vec::from_iter(keepers.all().filter_map(counted));
+        counted.sort_unstable();
+        let needed = if verdict.is_of_keepers { keepers.total() + 1 } else { 2 * keepers.total() };
+        let mut passed = 0;
+        let of_keepers = counted.into_iter().find_map(|(slot, weight)| {
+            passed += weight;
+            (3 * passed >= needed).then_some(slot)
+        });
+        let may_be_silent = verdict.is_of_keepers || is_mute(leader);
+        let of_leader = said(leader).or(may_be_silent.then_some(Slot(0)));
+        of_keepers.unwrap_or(unknown).max(of_leader.unwrap_or(unknown))
     }
 
     /// The answers that together hold every booked slot. If this node `has_record`, the leader need not answer.

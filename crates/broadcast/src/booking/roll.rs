@@ -204,6 +204,11 @@ impl RollCall {
         self.witnessed(env, |it| it.last_slot).unwrap_or_default()
     }
 
+    /// How far one member's epochs and bookings reach, if it has answered.
+    pub(super) fn last_slot_of(&self, key: &PublicKey) -> Option<Slot> {
+        self.heard.get(key).map(|it| it.last_slot)
+    }
+
     /// How far the witnesses' wall clocks are ahead of this node's monotonic time.
     pub(super) fn wall_offset(&self, env: &Env) -> Option<WallOffset> {
         self.witnessed(env, |it| it.wall.0).map(WallOffset)

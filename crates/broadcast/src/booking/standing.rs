@@ -217,16 +217,16 @@ impl Standing {
             }
         }
         let Some(recovery) = &mut self.recovery else { return Lessons::default() };
-        let shares = recovery.tick(env, out, self.heading.doubt == Some(Doubt::Damaged));
+        let is_damaged = self.heading.doubt == Some(Doubt::Damaged);
+        let shares = recovery.tick(env, out, self.roll_call.as_ref(), is_damaged);
         // Slots may have been booked in epochs that this node has yet to be given again.
         let call = self.roll_call.as_ref().filter(|it| it.has_quorum(env, out));
         let has_epochs = call.is_some_and(|it| it.last_slot(env) <= last_slot(env));
-        let bar = first_epoch.filter(|_| has_epochs && recovery.lacking(env).next().is_none());
+        // Absent members may prolong the doubt for good, and must not spread it to each epoch that is given later.
+        self.has_changed |= has_epochs && recovery.note_reach(last_slot(env));
+        let bar = first_epoch.filter(|_| has_epochs && recovery.is_complete(env));
         if bar.is_some() {
             (self.heading.doubt, self.recovery) = (None, None);
-        } else if has_epochs {
-            // Absent members may prolong the doubt for good, and must not spread it to each epoch that is given later.
-            self.has_changed |= recovery.progress.note_reach(last_slot(env));
         }
         let doubt = self.doubt(env);
         let is_news = std::mem::replace(&mut self.reported, doubt) != doubt;

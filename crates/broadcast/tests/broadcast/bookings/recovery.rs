@@ -390,6 +390,68 @@ fn what_a_keeper_has_learnt_of_one_leader_ends_no_doubt_about_anothers_later_epo
     assert!((0..8).all(|_| !net.signs(0, 100)));
 }
 
+/// Node 0 signs slot 100, of the second epoch, which node 3 misses. Then node 2 is down, and node 1 has lost its file.
+fn after_a_loss_in_the_second_epoch(stakes: &[u64], bookers: usize) -> (Net, EpochSpec) {
+    let mut file = ValidatorFile { last_slot: Some(Slot(49)), ..by_consensus(stakes.to_vec()) };
+    file.validators.iter_mut().take(bookers).for_each(|it| it.books_slots = true);
+    let later = EpochSpec::new(Slot(50)..=Slot(999), file.validators.clone());
+    let mut net = started(file);
+    for node in (0..stakes.len()).filter(|&it| it != 3) {
+        net.nodes[node].core.add_epoch(net.now, later.clone()).unwrap();
+    }
+    net.cut_off(&[3]);
+    assert!(net.signs(0, 100));
+    net.cut_off(&[2]);
+    net.restart_with(1, LOSSES[2]);
+    (net, later)
+}
+
+// Bug 3840.
+#[test]
+fn a_keeper_heeds_the_later_epoch_of_a_small_member_on_whose_answer_it_has_recovered() {
+    // First the leader's record stands in. Then the leader has forgotten, and a small keeper completes the third.
+    for (stakes, has_forgotten) in [(&[1, 10, 10, 10][..], false), (&[1, 34, 30, 32, 4], true)] {
+        for (bookers, restarts) in [(1, false), (4, false), (1, true), (4, true)] {
+            let (mut net, later) = after_a_loss_in_the_second_epoch(stakes, bookers);
+            if has_forgotten {
+                net.restart_with(0, LOSSES[2]);
+            }
+            net.run(8000);
+            if restarts {
+                net.cut_off(&[0, 2]);
+                net.restart(1, 1);
+                net.run(8000);
+                net.cut_off(&[2]);
+            }
+            net.restart(0, 0);
+            for node in [0, 1, 3] {
+                net.nodes[node].core.add_epoch(net.now, later.clone()).unwrap();
+            }
+            assert!((0..8).all(|_| !net.signs(0, 100)), "{stakes:?}, {bookers}, {restarts}");
+            assert!(net.signs(0, 101), "{stakes:?}, {bookers}, {restarts}");
+        }
+    }
+}
+
+#[test]
+fn a_small_member_that_names_an_epoch_which_never_comes_keeps_no_keeper_in_doubt() {
+    for down in [&[][..], &[3]] {
+        let stakes = [700, 100, 100, 90, 1];
+        let file = ValidatorFile { last_slot: Some(Slot(49)), ..by_consensus(stakes) };
+        let mut net = started(file.clone());
+        let never = EpochSpec::new(Slot(50)..=Slot(1 << 40), file.validators);
+        net.nodes[4].core.add_epoch(net.now, never).unwrap();
+        net.cut_off(down);
+        for node in [1, 2] {
+            net.restart_with(node, LOSSES[2]);
+            net.run(8000);
+            let is_sound = |it: &_| matches!(it, KeptLine::Heading(it) if it.doubt.is_none());
+            assert!(net.nodes[node].kept.iter().any(is_sound), "{down:?}, {node}");
+        }
+        assert!(net.signs(0, 5));
+    }
+}
+
 #[test]
 fn the_word_that_a_leader_and_a_keeper_keep_of_each_other_has_the_slots_that_were_signed() {
     for losers in [[0, 1], [1, 0]] {
