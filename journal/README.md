@@ -178,6 +178,7 @@ A *tester* or a *second reader* in these pages is a language model that did not 
 | [exploring-lanes](exploring-lanes.md) | What did exploring, fuzzing and planning lanes find? |
 | [where-the-time-goes](where-the-time-goes.md) | What is a block waiting for among 2,000 real validators, and how far is that from the limit? |
 | [full-size](full-size.md) | What do 2,000 real validators carry, and should a leader wait to fill jumbo datagrams? |
+| [uneven-machines](uneven-machines.md) | What do 2,000 real validators carry once slow machines are spared, and what stands in the way? |
 | [fewer-datagrams](fewer-datagrams.md) | Which datagrams does a block take, and how are jumbo ones filled? |
 | [slow-leaders](slow-leaders.md) | What does a leader on a slow machine send besides its block, and what can it be spared? |
 | [many-machines](many-machines.md) | Do 250 machines carry full blocks, and 2,000 real validators sixteen lanes? |
