@@ -555,7 +555,7 @@ fn a_leader_whose_bursts_outlast_their_slots_grants_its_true_link_within_three_s
         leader.run(600, kilobytes, ms(15));
         let carried = leader.law.grant_without_dip().expect("it should have a grant");
         assert!(
-            (32_000_000..48_000_000).contains(&carried.0),
+            (36_000_000..46_000_000).contains(&carried.0),
             "{carried:?} after bursts of {kilobytes} kB"
         );
     }

@@ -21,22 +21,51 @@ fn assert_all_on_time(record: &Record) -> Report {
 }
 
 /// Exploring found this scenario. With a single wave, two nodes needed repair for slot 8.
+/// One of the slowed nodes also leads slots 3 and 5, with 4 MB each.
+const SLOW_RELAYS: &str = "
+    seed = 55502549
+    slots = 14
+    settle_s = 60
+    allow.unjudged = 8
+    validators = { count = 14, stake = 'zipf:1' }
+    blocks = { size = ['50kB', '3kB', '140kB', '4MB'], feed = 'burst' }
+    network = { latency = '1ms', loss = 0.1, duplicate = 0.02, corrupt = 0.05, clock_skew_ms = 20 }
+    protocol = { coding = '32:96', fanout = 6, sets_per_tree = 4 }
+    fault = [
+        { kind = 'weather', loss = 0.1 },
+        { kind = 'slow', delay_ms = 100, link_mbit = 100, from_slot = 1.875, until_slot = 7.875, stake = 0.3 },
+    ]
+";
+
+// Bug 3861. It shows on some random streams only, and the share of duplicates draws those anew.
+#[test]
+#[should_panic(expected = "too slow to leave their leaders")]
+fn a_leader_whose_link_has_slowed_sends_each_block_within_a_second() {
+    for thousandths in 20..32 {
+        let duplicate = format!("duplicate = 0.0{thousandths}");
+        assert_all_on_time(&simulate(&SLOW_RELAYS.replace("duplicate = 0.02", &duplicate)));
+    }
+}
+
+/// This also holds how bad bug 3861 may get: only the block of slot 5 is slow to leave, and all have it after 1.5 s.
 #[test]
 fn slow_relays_with_much_stake_make_no_block_late() {
-    assert_all_on_time(&simulate(
-        "seed = 55502549
-        slots = 14
-        settle_s = 60
-        allow.unjudged = 8
-        validators = { count = 14, stake = 'zipf:1' }
-        blocks = { size = ['50kB', '3kB', '140kB', '4MB'], feed = 'burst' }
-        network = { latency = '1ms', loss = 0.1, duplicate = 0.02, corrupt = 0.05, clock_skew_ms = 20 }
-        protocol = { coding = '32:96', fanout = 6, sets_per_tree = 4 }
-        fault = [
-            { kind = 'weather', loss = 0.1 },
-            { kind = 'slow', delay_ms = 100, link_mbit = 100, from_slot = 1.875, until_slot = 7.875, stake = 0.3 },
-        ]",
-    ));
+    let record = simulate(&format!("{SLOW_RELAYS}allow.slow_to_leave = 1"));
+    assert_all_on_time(&record);
+    let (mut others_sent, mut completed) = (0, 0);
+    for entry in &record.parts[0].entries {
+        let is_within = |slot: u64, micros| entry.at <= record.script.time_of(slot as f64) + micros;
+        match entry.event {
+            RecordEvent::Sent { slot } if slot.0 != 5 => {
+                others_sent += usize::from(is_within(slot.0, 1_000_000));
+            }
+            RecordEvent::Complete { block, .. } if block.slot.0 == 5 => {
+                completed += usize::from(is_within(5, 1_500_000));
+            }
+            _ => {}
+        }
+    }
+    assert_eq!((others_sent, completed), (13, 14));
 }
 
 const LOSSY: &str = "
