@@ -163,6 +163,8 @@ def test_messages_match():
         "released": (62, NONCE, b"\5"),
         "trace_after_2_hops": (26, NONCE, CHALLENGE + b"\2"),
         "moved_to_10_0_0_1_port_9000": (27, NONCE, b"\5" * 32 + bytes(10) + b"\xff\xff\x0a\0\0\1" + struct.pack("<H", 9000)),
+        "ask_lag": (18, NONCE, bytes(2)),
+        "lag_of_300_ms": (19, NONCE, struct.pack("<H", 300)),
         "ask_decided": (22, NONCE),
         "decided_700_ms_ago": (23, NONCE, b"\2" + PARENT[1] + wire.u64(700, 2, 9) + CHALLENGE),
         "ask_epoch_parts_32_and_34": (24, NONCE, wire.u64(2) + struct.pack("<II", 32, 5)),
